@@ -60,16 +60,15 @@ std::unique_ptr<Checker> check_liveness(const Truth& truth);
 
 inline std::vector<std::unique_ptr<Checker>> make_checkers(const Truth& truth) {
   std::vector<std::unique_ptr<Checker>> checkers;
-  const std::vector in_rounds{check_merges,   check_replicas, check_commits,  check_rounds,
-                              check_pauses,   check_outcomes, check_lead,     check_restores,
-                              check_garbage,  check_staging,  check_recovery, check_launches,
-                              check_liveness, check_marks,    check_notes};
-  const std::vector sliding{check_seams,    check_segments, check_replicas, check_commits,
-                            check_pauses,   check_outcomes, check_garbage,  check_staging,
-                            check_recovery, check_launches, check_liveness, check_marks,
-                            check_notes};
-  for (const auto make : truth.job.plan.slide ? sliding : in_rounds)
+  if (truth.job.plan.slide) {
+    for (const auto make : {check_seams, check_segments}) checkers.push_back(make(truth));
+  }
+  for (const auto make :
+       {check_merges, check_replicas, check_commits, check_rounds, check_pauses, check_outcomes,
+        check_lead, check_restores, check_garbage, check_staging, check_recovery, check_launches,
+        check_liveness, check_marks, check_notes}) {
     checkers.push_back(make(truth));
+  }
   return checkers;
 }
 

@@ -74,8 +74,6 @@ class Commits : public Checker {
 
   void on_call(const WorkerProcess& worker, const Call& call) override {
     const std::optional<Round> committed = committed_when_begun_.at(worker.view()->epoch);
-    // A duplicate may run on until its node hears of the commit.
-    if (truth_.job.plan.slide && worker.view()->rolled_back != worker.view()->epoch) return;
     const Round round = round_of(call, truth_.job.plan);
     expect(!committed || round > *committed, "block {} runs round {}, which is committed",
            call.block.id().value, round.value);

@@ -27,15 +27,7 @@ class Liveness : public Checker {
                            4 * blocks * disk_latency;
     return time_for_timeouts() + 2 * (truth_.scenario.job_time * workers + round * rounds) +
            (truth_.scenario.job.lingers ? 3 * RealMischief::linger_time : 0s) +
-           time_to_notice_a_hang() + 4 * pieces_of_windows() * disk_latency;
-  }
-
-  // Windows that slide do not wait for the output's replicas, so one commit may need all their
-  // pieces.
-  std::size_t pieces_of_windows() const {
-    std::size_t pieces = 0;
-    for (const Phase& phase : truth_.history) pieces += phase.emitted.size();
-    return truth_.job.plan.slide ? pieces : 0;
+           time_to_notice_a_hang();
   }
 
   // No wait of the protocol grows faster than the failure timeout, so neither does this minute. A
@@ -87,8 +79,13 @@ class Liveness : public Checker {
   }
 
   // After the end the result's holders fetch the stripes, in some seeds only one piece at a time.
+  // That is no excuse for a node that has yet to learn of the end.
   void on_event(std::string_view event, Machine* /*machine*/) override {
-    if (event == "writer:took-after-the-end") advanced_at_ = world_.now();
+    const auto waits = [](Machine& machine) {
+      return machine.up() && !machine.node()->has_ended();
+    };
+    if (event == "writer:took-after-the-end" && std::ranges::none_of(world_.machines, waits))
+      advanced_at_ = world_.now();
   }
 
   void on_call(const WorkerProcess& /*worker*/, const Call& call) override {

@@ -12,7 +12,7 @@ class Rounds : public Checker {
 
  private:
   void on_call(const WorkerProcess& /*worker*/, const Call& call) override {
-    if (call.kind == Call::Kind::load) return;
+    if (call.state == nullptr) return;  // a load, or a window's join or finish
     const auto block = call.block.id().value;
     const auto round = call.block.round().value;
     for (const Envelope& envelope : call.envelopes) {

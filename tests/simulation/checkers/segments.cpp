@@ -20,7 +20,10 @@ class Segments : public Checker {
         static_cast<std::int64_t>((is_answer ? after.outcome->round : after.commit->round).value);
     expect(!is_answer || count == truth_.job.plan.decomposition.window_count(),
            "the job ends after {} windows", count);
-    expect(compared_through_ >= count, "the input of window {} was not compared", count - 1);
+    for (const auto& [place, machines] : uncompared_) {
+      expect(place.first >= count, "no machine that read window {} has compared its input since",
+             place.first);
+    }
 
     const Trail trail = truth_.trail_of(after);
     const History history = truth_.deterministic() ? History() : truth_.history_with(trail.rolls);
@@ -32,14 +35,22 @@ class Segments : public Checker {
     expect(truth_.has_output_of(after, phases), "the output of {} windows is wrong", count);
   }
 
-  void on_call(const WorkerProcess& /*worker*/, const Call& call) override {
-    loaded_through_ = std::max(loaded_through_, call.block.window() + 1);
+  void on_call(const WorkerProcess& worker, const Call& call) override {
+    const Place place(call.block.window(), call.block.id());
+    if (call.kind == Call::Kind::load && !compared_.contains(place))
+      uncompared_[place].insert(worker.machine.index);
   }
 
-  void on_input_compared() override { compared_through_ = loaded_through_; }
+  // Each machine may have a copy of its own, so it vouches only for what it has read.
+  void on_input_compared(const Machine& machine) override {
+    std::erase_if(uncompared_, [&](const auto& entry) {
+      return entry.second.contains(machine.index) && compared_.insert(entry.first).second;
+    });
+  }
 
-  std::int64_t loaded_through_ = 0;
-  std::int64_t compared_through_ = 0;
+  using Place = std::pair<std::int64_t, BlockId>;      // a window, and a block of it
+  std::map<Place, std::set<std::size_t>> uncompared_;  // and the machines that have read each
+  std::set<Place> compared_;
 };
 
 }  // namespace

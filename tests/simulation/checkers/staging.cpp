@@ -33,9 +33,13 @@ class Staging : public Checker {
       removed_.insert(piece.hash);
       return true;
     });
-    const auto is_named = [&](const StagedPiece& piece) { return named.contains(piece.hash); };
     // A job that slides may end with windows that no commit covers. The publisher removes theirs.
-    expect(!is_done || truth_.job.plan.slide || std::ranges::all_of(staged, is_named),
+    const Round committed = after.commit ? after.commit->round : Round();
+    const auto may_stay = [&](const StagedPiece& piece) {
+      return named.contains(piece.hash) ||
+             (truth_.job.plan.slide && round_of_window(piece.origin.window) > committed);
+    };
+    expect(!is_done || std::ranges::all_of(staged, may_stay),
            "a piece that no log names is kept until the end");
   }
 

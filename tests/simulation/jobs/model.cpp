@@ -53,6 +53,7 @@ class Model final : private detail::PieceSink {
     for (std::int64_t window = 0; window < plan_.decomposition.window_count(); ++window) {
       window_ = plan_.decomposition.in_window(window);
       iterations_ = {window};
+      merged_.clear();  // no window sees the merges of another
       load_and_take_steps();
       if (!slide.join) continue;
       std::vector<Bytes> seam;
@@ -301,9 +302,10 @@ History run_model(const Declare& declare, const JobShape& shape, const Rolls& ro
 std::vector<Round> number_rounds(const History& history, const detail::Plan& plan,
                                  const Schedules& schedules) {
   std::vector<Round> rounds;
-  if (plan.slide) return rounds;  // where a window is a round
   Round done;
-  for (const Phase& phase : history) {
+  for (std::int64_t window = 0; const Phase& phase : history) {
+    // Each window that slides counts its rounds anew.
+    if (plan.slide && std::exchange(window, phase.window) != phase.window) done = Round();
     done = done + phase.idle_rounds;
     if (phase.kind == Kind::receive) done = done + extra_rounds(plan, plan.steps[phase.step]);
     // A merge concludes in its last round, which is already counted.

@@ -32,7 +32,7 @@ class Observer {
   virtual void on_proposal(const Record& /*next*/) {}
   virtual void on_status(const CoordinatorStatus& /*status*/) {}
   virtual void on_call(const WorkerProcess& /*worker*/, const Call& /*call*/) {}
-  virtual void on_input_compared() {}
+  virtual void on_input_compared(const Machine& /*machine*/) {}
   virtual void on_envelope(const Envelope& /*envelope*/, Machine& /*to*/) {
   }  // as it leaves its worker
   // A saved state leaves its node for a worker, and later that worker hears of it.

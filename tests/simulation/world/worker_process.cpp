@@ -122,7 +122,7 @@ void WorkerProcess::hang_up(IncarnationId peer) {
   }
 }
 
-void WorkerProcess::check_input() { world_.tell(&Observer::on_input_compared); }
+void WorkerProcess::check_input() { world_.tell(&Observer::on_input_compared, machine); }
 
 SpillHost* WorkerProcess::spill_host() {
   return world_.hardware.memory_short_one_in > 0 ? &spill_disk_ : nullptr;
