@@ -165,6 +165,12 @@ def test_the_census_inflates_each_chunk_once(jobs, chunks, options):
     assert check(catalog, path, "--smooth 30" if "--smooth" in options else "")
 
 
+def test_the_census_does_not_copy_ahead_what_its_narrow_blocks_can_map(jobs):
+    path = swirls((6, 1, 512, 1024)).write(jobs.folder / "ocean.nc")
+    job = jobs.start("census", path, "--blocks 6,1,1,8 --window 1 --processes 1 -o", jobs.folder / "catalog.csv")
+    assert job.outcome()["input"]["bytes_read"] < path.stat().st_size / 4
+
+
 DEEP_SHAPE, DEEP = (24, 2, 160, 256), (12, 1, 40, 64)
 
 

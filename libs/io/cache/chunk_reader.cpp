@@ -186,7 +186,7 @@ void ChunkReader::request(ChunkPlanner& planner, std::span<Pending> parts, Need 
     }
     // Narrow blocks share chunks, so without reading ahead all would wait for one of them.
     // A hint from outside any block is for all of a window, whichever blocks it names.
-    const bool is_for_window = need == Need::later && !planner.block();
+    const bool is_for_window = need == Need::distant;
     const bool is_cached =
         !pending.at_hand &&
         (is_for_window || MappedChunks::is_wide_enough(part) || planner.has_half_a_row()) &&
