@@ -6,6 +6,7 @@
 
 #include <algorithm>
 #include <optional>
+#include <algorithm>
 #include <random>
 #include <vector>
 
