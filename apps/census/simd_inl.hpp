@@ -55,12 +55,44 @@ HWY_INLINE void for_each_half(Floats values, const auto& visit) {
 
 HWY_INLINE Mask is_defined(Floats values) { return hn::Eq(values, values); }
 
+HWY_INLINE Mask are_defined(Floats a, Floats b) {
+#if HWY_TARGET == HWY_AVX3
+  return {_mm512_cmp_ps_mask(a.raw, b.raw, _CMP_ORD_Q)};
+#elif HWY_TARGET == HWY_AVX2
+  return {_mm256_cmp_ps(a.raw, b.raw, _CMP_ORD_Q)};
+#else
+  return hn::And(is_defined(a), is_defined(b));
+#endif
+}
+
+// IfThenElse. For AVX2, GCC 12 compares a mask with 0 again if it is used more than once.
+HWY_INLINE Floats blend(Mask mask, Floats yes, Floats no) {
+#if HWY_TARGET == HWY_AVX2
+  Floats result;
+  asm("vblendvps %3, %2, %1, %0" : "=x"(result.raw) : "x"(no.raw), "xm"(yes.raw), "x"(mask.raw));
+  return result;
+#else
+  return hn::IfThenElse(mask, yes, no);
+#endif
+}
+
+// For Ints and Words.
+template <class Vector>
+HWY_INLINE Vector add_one_if(Mask mask, Vector values) {
+  const hn::DFromV<Vector> tag;
+#if HWY_TARGET == HWY_AVX3
+  return hn::IfThenElse(hn::RebindMask(tag, mask), values + hn::Set(tag, 1), values);
+#else
+  return values - hn::VecFromMask(tag, hn::RebindMask(tag, mask));
+#endif
+}
+
 HWY_INLINE Floats defined_or(Floats values, Floats otherwise) {
 #if HWY_TARGET == HWY_AVX3
   constexpr int keep_all_but_nan = 0x11111100;
   return {_mm512_fixupimm_ps(otherwise.raw, values.raw, _mm512_set1_epi32(keep_all_but_nan), 0)};
 #else
-  return hn::IfThenElse(is_defined(values), values, otherwise);
+  return blend(is_defined(values), values, otherwise);
 #endif
 }
 

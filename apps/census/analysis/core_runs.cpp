@@ -74,9 +74,7 @@ HWY_INLINE std::size_t list_runs(const std::uint32_t* places, std::size_t candid
   for (std::size_t i = 0; i <= candidates; i += vector_lanes) {
     ahead.take(sizeof(Floats));
     const Mask is_positive = hn::Gt(hn::LoadU(floats, runs.vorticity + i), hn::Zero(floats));
-    const Words place = hn::LoadU(words, places + i);
-    const Words keys =
-        hn::IfThenElse(hn::RebindMask(words, is_positive), place + hn::Set(words, 1), place);
+    const Words keys = add_one_if(is_positive, hn::LoadU(words, places + i));
     const Words west = hn::BitCast(words, west_of(hn::BitCast(floats, keys), keys_before));
     const Mask is_next = hn::RebindMask(floats, hn::Eq(keys, west + hn::Set(words, 2)));
     const std::uint32_t own =

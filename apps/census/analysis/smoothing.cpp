@@ -17,11 +17,18 @@ HWY_BEFORE_NAMESPACE();
 namespace census::HWY_NAMESPACE {
 namespace {
 
+#ifndef FM
+#define FM 0
+#endif
+#ifndef ST
+#define ST 512
+#endif
+HWY_INLINE Floats add(bool f, Floats a, Floats b) { return f ? hn::MulAdd(a, hn::Set(floats, 1), b) : a + b; }
 // What a pass does with its sums.
 enum class Ending : std::uint8_t { none, scale, scale_and_interleave };
 
 template <bool NearLand, Ending End>
-HWY_INLINE Floats sum_around(Floats c, Floats w, Floats e, Floats s, Floats n) {
+HWY_INLINE Floats sum_around(Floats c, Floats w, Floats e, Floats s, Floats n, int k) {
   const Floats four = hn::Set(floats, 4);
   if constexpr (NearLand) {
     const Floats around =
@@ -29,7 +36,7 @@ HWY_INLINE Floats sum_around(Floats c, Floats w, Floats e, Floats s, Floats n) {
     return End == Ending::none ? hn::MulAdd(four, c, around) : around + four * c;
   }
   // The products are exact unless they overflow, so fusing them with the sums changes no bit.
-  return hn::MulAdd(four, c, (w + e) + (s + n));
+  return hn::MulAdd(four, c, add(FM >> (4 + k) & 1, w + e, add(FM >> k & 1, s, n)));
 }
 
 using StepRows = std::array<float*, step_rows + 2>;
@@ -47,15 +54,23 @@ HWY_INLINE void smooth_group(const StepRows& rows, std::int64_t i, Floats scale,
   }
 #pragma GCC unroll step_rows
   for (int row = 0; row < step_rows; ++row) {
+#if defined(NP) && HWY_TARGET == HWY_AVX2
+    Floats west = hn::CombineShiftRightBytes<12>(floats, center[phases - 1], before[row]);
+    const Floats last_east = hn::CombineShiftRightBytes<4>(floats, hn::Load(floats, rows[row + 1] + i + group_lanes), center[0]);
+#else
     Floats west = west_of(center[phases - 1], before[row]);
     const Floats last_east = east_of(center[0], hn::Load(floats, rows[row + 1] + i + group_lanes));
+#endif
     before[row] = center[phases - 1];
     Phases sums;
+#ifdef PF
+    if (row < PF) { __builtin_prefetch(rows[row] + i + 64); __builtin_prefetch(rows[row] + i + 80); }
+#endif
 #pragma GCC unroll 4
     for (int k = 0; k < phases; ++k) {
       const Floats north = hn::Load(floats, rows[row + 2] + i + k * vector_lanes);
       const Floats east = k + 1 < phases ? center[(k + 1) % phases] : last_east;
-      sums[k] = sum_around<NearLand, End>(center[k], west, east, south[k], north);
+      sums[k] = sum_around<NearLand, End>(center[k], west, east, south[k], north, k);
       if (End != Ending::none) sums[k] *= scale;
       if (End != Ending::scale_and_interleave)
         hn::Store(sums[k], floats, rows[row] + i + k * vector_lanes);
@@ -112,7 +127,7 @@ HWY_NOINLINE void smooth_strip(const Strip& strip, const LandMask* masks) {
 // strip.
 void smooth_lines(const Lines& lines, const LandMask* masks, std::int64_t passes,
                   bool defers_divisions, float* seams) {
-  constexpr std::int64_t strip_groups = 512 / group_lanes;
+  constexpr std::int64_t strip_groups = ST / group_lanes;
   const std::int64_t strips = divide_up(lines.groups, strip_groups);
   const std::int64_t width = divide_up(lines.groups, strips);
   const auto edge = [&](std::int64_t strip, std::int64_t pass) {

@@ -19,6 +19,8 @@ HWY_BEFORE_NAMESPACE();
 namespace census::HWY_NAMESPACE {
 namespace {
 
+constexpr float no_w = -0.0F;
+
 // Gives the differences of one component for one vector after another.
 class Differences {
  public:
@@ -26,6 +28,15 @@ class Differences {
       : rows_(rows),
         center_(hn::Load(floats, rows.center - vector_lanes)),
         after_(hn::Load(floats, rows.center)) {}
+
+  // Of `lanes` cells. The bits that some floats have in common are NaN only if all of them are.
+  HWY_INLINE bool is_all_land(std::int64_t first) const {
+    Floats common = hn::Load(floats, rows_.center + first);
+#pragma GCC unroll 4
+    for (int lane = vector_lanes; lane < lanes; lane += vector_lanes)
+      common = hn::And(common, hn::Load(floats, rows_.center + first + lane));
+    return hn::AllFalse(floats, is_defined(common));
+  }
 
   HWY_INLINE Floats move_to(std::int64_t i) {
     before_ = center_;
@@ -54,13 +65,13 @@ class Differences {
   Floats after_;
 };
 
-// Which cells of the sea have a W, when `count` cells of the row are left.
-HWY_INLINE Mask has_w(Rectilinear /*grid*/, Floats w, std::int64_t /*count*/) {
-  return is_defined(w);
+// Which cells have a W, when `count` cells of the row are left.
+HWY_INLINE Mask has_w(Rectilinear /*grid*/, Floats u, Floats w, std::int64_t /*count*/) {
+  return are_defined(u, w);
 }
-HWY_INLINE Mask has_w(Curvilinear /*grid*/, Floats w, std::int64_t count) {
+HWY_INLINE Mask has_w(Curvilinear /*grid*/, Floats u, Floats w, std::int64_t count) {
   const Mask is_inside = hn::FirstN(floats, std::clamp<std::int64_t>(count, 0, lanes));
-  return hn::And(is_inside, hn::Lt(hn::Abs(w), hn::Set(floats, INFINITY)));
+  return hn::And(hn::And(is_inside, is_defined(u)), hn::Lt(hn::Abs(w), hn::Set(floats, INFINITY)));
 }
 
 // Stores W and the vorticity of the vector of cells from `i` on. Returns the bits of its
@@ -69,14 +80,8 @@ template <class Grid>
 HWY_INLINE std::uint32_t scan_vector(Differences& u, Differences& v, const Grid& grid,
                                      std::int64_t i, std::int64_t count, float ceiling, float* ws,
                                      float* vorticities, Ints& defined) {
-  const Floats no_w = hn::Set(floats, -0.0F);
-  const Mask is_sea = is_defined(u.move_to(i));
+  const Floats center = u.move_to(i);
   v.move_to(i);
-  if (hn::AllFalse(floats, is_sea)) {
-    hn::Store(no_w, floats, ws + i);
-    return 0;
-  }
-  grid.expect_next_row(i);
   const Gradient du = grid.gradient(u.along(i), u.across(i), i);
   const Gradient dv = grid.gradient(v.along(i), v.across(i), i);
   const Floats normal_strain = du.x - dv.y;
@@ -84,12 +89,34 @@ HWY_INLINE std::uint32_t scan_vector(Differences& u, Differences& v, const Grid&
   const Floats vorticity = dv.x - du.y;
   const Floats w =
       (normal_strain * normal_strain + shear_strain * shear_strain) - vorticity * vorticity;
-  const Mask is_valid = hn::And(is_sea, has_w(grid, w, count - i));
-  const Floats valid_w = hn::IfThenElse(is_valid, w, no_w);
+  const Mask is_valid = has_w(grid, center, w, count - i);
+  const Floats valid_w = blend(is_valid, w, hn::Set(floats, no_w));
   hn::Store(valid_w, floats, ws + i);
   hn::Store(vorticity, floats, vorticities + i);
-  defined = hn::IfThenElse(hn::RebindMask(ints, is_valid), defined + hn::Set(ints, 1), defined);
+  defined = add_one_if(is_valid, defined);
   return bits_of(hn::Lt(valid_w, hn::Set(floats, ceiling)));
+}
+
+// The same for `lanes` cells.
+template <class Grid>
+HWY_INLINE std::uint32_t scan_group(Differences& u, Differences& v, const Grid& grid,
+                                    std::int64_t first, std::int64_t count, float ceiling, float* ws,
+                                    float* vorticities, Ints& defined) {
+  if (u.is_all_land(first)) {
+#pragma GCC unroll 4
+    for (int lane = 0; lane < lanes; lane += vector_lanes) {
+      u.move_to(first + lane);
+      v.move_to(first + lane);
+      hn::Store(hn::Set(floats, no_w), floats, ws + first + lane);
+    }
+    return 0;
+  }
+  grid.expect_next_row(first);
+  std::uint32_t bits = 0;
+#pragma GCC unroll 2
+  for (int lane = 0; lane < lanes; lane += vector_lanes)
+    bits |= scan_vector(u, v, grid, first + lane, count, ceiling, ws, vorticities, defined) << lane;
+  return bits;
 }
 
 // Copies the candidates of the groups up to `end`, and moves the cursor past them. This is a loop
@@ -131,11 +158,7 @@ HWY_INLINE void scan_row(Differences u, Differences v, Grid grid, std::int64_t c
   Ints defined = hn::Zero(ints);
 #pragma GCC unroll 3
   for (std::int64_t first = 0; first < count; first += lanes) {
-    std::uint32_t bits = 0;
-#pragma GCC unroll 2
-    for (int lane = 0; lane < lanes; lane += vector_lanes)
-      bits |= scan_vector(u, v, grid, first + lane, count, ceiling, ws, vorticities, defined)
-              << lane;
+    const std::uint32_t bits = scan_group(u, v, grid, first, count, ceiling, ws, vorticities, defined);
     *group = {static_cast<std::uint32_t>(row_place + first), bits};
     group += bits != 0 ? 1 : 0;
   }

@@ -217,7 +217,7 @@ struct Ocean {
 struct Scene {
   Rect bounds;
   std::shared_ptr<const Ground> ground;
-  std::vector<Vortex> vortices;  // but for those that are all under land
+  std::vector<Vortex> vortices;  // but for those that stand still, or are all under land
   std::vector<float> narrowing;  // of each row
   std::vector<float> flow;       // of the jets, in each row
 };
@@ -254,7 +254,7 @@ class SceneCache {
     Scene scene{rect, ground_of(ocean.terrain, rect), ocean.currents.vortices_near(rect, snapshot)};
     std::erase_if(scene.vortices, [&](const Vortex& vortex) {
       const Rect near = Rect{whole(vortex.y), vortex.column, 1, 1}.widened(Vortex::reach);
-      return !scene.ground->may_have_sea(near, ocean.terrain.sea_level(0));
+      return vortex.spin == 0 || !scene.ground->may_have_sea(near, ocean.terrain.sea_level(0));
     });
     // Scaling u by the shape of a cell keeps the flow free of divergence.
     const double aspect = 360 * static_cast<double>(ocean.axes.y.values.size()) /
@@ -292,7 +292,7 @@ class Painter : public Reader {
 
   Components<Plane> read(std::int64_t level, const Rect& rect) override {
     const std::int64_t extra =
-        (rect.first_column - scene_->bounds.first_column) % PaintedRows::column_unit;
+        (rect.first_column - scene_->bounds.first_column) % PaintedRows::column_unit();
     const Rect wide{rect.first_row, rect.first_column - extra, rect.rows, rect.columns + extra};
     const std::int64_t stride = round_up(wide.columns, lanes);
     float* const u = aligned(planes_.make_room(2 * wide.rows * stride + lanes));

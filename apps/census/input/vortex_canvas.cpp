@@ -29,6 +29,7 @@ static_assert(PaintedRows::most <= Ground::square_rows && lanes <= Ground::squar
 
 // A tile is one vector wide, and its sums of u and v take half of the registers.
 constexpr int tile_rows = HWY_TARGET == HWY_AVX3 || HWY_ARCH_ARM_A64 ? 8 : 4;
+constexpr int tiers = PaintedRows::most / tile_rows;
 using Tile = Registers<Floats, tile_rows>;
 
 // The first cell past a position.
@@ -44,18 +45,24 @@ void place_discs(std::span<const Vortex> vortices, float depth_share, const Rect
     const double y = vortex.y + vortex.tilt_y * depth_share;
     const auto column = static_cast<std::int32_t>(vortex.column - block.first_column);
     const float inverse_square = 1 / (vortex.radius * vortex.radius);
-    const auto is_inside = [&](std::int64_t offset) {
-      const float dx = static_cast<float>(offset) - x;
-      return dx * dx * inverse_square < 1;
-    };
     const std::int64_t west = after(x - vortex.radius);
     const std::int64_t east = after(x + vortex.radius);
+    const std::int64_t south = after(y - vortex.radius);
+    const std::int64_t north = after(y + vortex.radius);
     level.columns.first[i] = column + west;
     level.columns.end[i] = column + east;
-    level.rows.first[i] = after(y - vortex.radius) - block.first_row;
-    level.rows.end[i] = after(y + vortex.radius) - block.first_row;
-    level.discs[i++] = {y,           column,         x,
-                        vortex.spin, inverse_square, is_inside(west - 1) || is_inside(east)};
+    level.rows.first[i] = south - block.first_row;
+    level.rows.end[i] = north - block.first_row;
+    const float outside = std::min(
+        std::min(x - static_cast<float>(west - 1), static_cast<float>(east) - x),
+        static_cast<float>(std::min(y - static_cast<double>(south - 1), static_cast<double>(north) - y)));
+    level.discs[i++] = {.y = y,
+                        .column = column,
+                        .x = x,
+                        .spin = vortex.spin,
+                        .inverse_square = inverse_square,
+                        .outer_square = vortex.radius * vortex.radius + 0.1F,
+                        .spills = outside * outside * inverse_square < 1};
   }
 }
 
@@ -80,54 +87,76 @@ HWY_INLINE std::size_t pick(std::size_t first, std::size_t end, const auto& bits
   return count;
 }
 
+// Keeps a disc that spills within its ranges.
+HWY_NOINLINE void confine(Stroke& stroke, const Level& level, std::int32_t index, const Rect& at) {
+  stroke.first_column = static_cast<float>(level.columns.first[index] - at.first_column);
+  stroke.end_column = static_cast<float>(level.columns.end[index] - at.first_column);
+  for (int j = 0; j < PaintedRows::most; ++j) {
+    if (at.first_row + j < level.rows.first[index] || at.first_row + j >= level.rows.end[index])
+      stroke.dy_squared[j] = INFINITY;
+  }
+}
+
+// Flips `bit` at the first tile that a stroke may reach in a tier, and past the last. Toward the
+// top and the bottom of a disc those are far fewer than its columns.
+HWY_INLINE void mark_chord(const Stroke& stroke, int tier, int tiles, std::uint64_t bit,
+                           VortexCanvas::StrokeBits& bits) {
+  constexpr float to_middle = (tile_rows - 1) / 2.0F;
+  const float beyond = std::abs(stroke.dy[tier * tile_rows] + to_middle) - to_middle;
+  const float nearest = (beyond + std::abs(beyond)) / 2;
+  const float square = stroke.disc.outer_square - nearest * nearest;
+  const float half = std::sqrt(std::abs(square));
+  const float middle = stroke.column + stroke.disc.x;
+  const auto tile_at = [&](float column) {
+    return std::min(std::max(static_cast<int>(column / vector_lanes), 0), tiles);
+  };
+  bit &= -std::uint64_t{square > 0};
+  bits[tile_at(middle + 1 - half)] ^= bit;
+  bits[tile_at(middle + vector_lanes + half)] ^= bit;
+}
+
 // Makes the strokes of the picked discs. `at` counts from the block's first row, which is `origin`.
 // The lists for the tiles are made here, so that their loops need not wait for any vector.
 HWY_INLINE void make_strokes(std::size_t count, std::int64_t origin, const Rect at, Level& level) {
-  level.strokes.make_room(round_up(count, 64));
-  const std::span lists(level.stroke_bits.make_room(divide_up(count, 64)), divide_up(count, 64));
-  const std::int64_t tiles = divide_up(at.columns, vector_lanes);
-  for (auto& list : lists) {
-    list.halves = {};
-    std::fill_n(list.columns.begin(), tiles + 1, 0);
+  Stroke* const strokes = level.strokes.make_room(round_up(count, 64));
+  const std::size_t list_count = divide_up(count, 64) * tiers;
+  const std::span lists(level.stroke_bits.make_room(list_count), list_count);
+  const auto tiles = static_cast<int>(divide_up(at.columns, vector_lanes));
+  const bool is_narrow = tiles <= 2;
+  for (std::size_t i = 0; i < list_count; ++i) {
+    const std::size_t rest = std::min<std::size_t>(count - i / tiers * 64, 64);
+    if (is_narrow) {
+      lists[i][0] = lists[i][1] = UINT64_MAX >> (64 - rest);
+    } else {
+      std::fill_n(lists[i].begin(), tiles + 1, 0);
+    }
   }
-  const std::int64_t row = at.first_row;
-  constexpr hn::Rebind<float, decltype(doubles)> narrow;
-  constexpr hn::RebindToSigned<decltype(narrow)> narrow_ints;
+  const std::int32_t* const picked = level.picked.data();
+  const VortexCanvas::Disc* const discs = level.discs.data();
+  const Doubles south = hn::Set(doubles, static_cast<double>(origin + at.first_row));
   for (std::size_t k = 0; k < count; ++k) {
-    const std::int32_t index = level.picked[k];
-    const VortexCanvas::Disc& disc = level.discs[index];
-    const auto south = hn::Set(narrow_ints, level.rows.first[index]);
-    const auto north = hn::Set(narrow_ints, level.rows.end[index]);
-    Stroke& stroke = level.strokes[k];
-    const std::int64_t first = level.columns.first[index] - at.first_column;
-    const std::int64_t end = level.columns.end[index] - at.first_column;
-    const std::uint64_t bit = std::uint64_t{1} << k % 64;
-    auto& [halves, columns] = lists[k / 64];
-    columns[static_cast<std::size_t>(std::max<std::int64_t>(first, 0)) / vector_lanes] ^= bit;
-    columns[(std::min<std::size_t>(end, at.columns) + vector_lanes - 1) / vector_lanes] ^= bit;
-    if (tile_rows < PaintedRows::most) {
-      halves[0] |= level.rows.first[index] < row + tile_rows ? bit : 0;
-      halves[1] |= level.rows.end[index] > row + tile_rows ? bit : 0;
-    }
-    stroke.column = static_cast<float>(disc.column - at.first_column);
-    if (disc.spills) {
-      stroke.first_column = static_cast<float>(first);
-      stroke.end_column = static_cast<float>(end);
-    }
+    Stroke& stroke = strokes[k];
+    const VortexCanvas::Disc& disc = discs[picked[k]];
     stroke.disc = disc;
+    stroke.column = static_cast<float>(disc.column - at.first_column);
     for (int j = 0; j < PaintedRows::most; j += double_lanes) {
-      const Doubles y = hn::Iota(doubles, j) + hn::Set(doubles, static_cast<double>(origin + row));
-      const auto dy = hn::DemoteTo(narrow, y - hn::Set(doubles, disc.y));
-      const auto rows = hn::Iota(narrow_ints, j) + hn::Set(narrow_ints, row);
-      const auto is_reached =
-          hn::RebindMask(narrow, hn::AndNot(hn::Lt(rows, south), hn::Lt(rows, north)));
+      constexpr hn::Rebind<float, decltype(doubles)> narrow;
+      const auto dy = hn::DemoteTo(narrow, hn::Iota(doubles, j) + south - hn::Set(doubles, disc.y));
       hn::StoreU(dy, narrow, &stroke.dy[j]);
-      hn::StoreU(hn::IfThenElse(is_reached, dy * dy, hn::Set(narrow, INFINITY)), narrow,
-                 &stroke.dy_squared[j]);
+      hn::StoreU(dy * dy, narrow, &stroke.dy_squared[j]);
     }
+    if (HWY_UNLIKELY(disc.spills)) confine(stroke, level, picked[k], at);
+    for (int tier = 0; tier < tiers && !is_narrow; ++tier)
+      mark_chord(stroke, tier, tiles, std::uint64_t{1} << k % 64, lists[k / 64 * tiers + tier]);
   }
-  for (auto& [halves, columns] : lists)
-    std::partial_sum(columns.begin(), columns.begin() + tiles, columns.begin(), std::bit_xor());
+  if (is_narrow) return;
+  for (auto& list : lists)
+    std::partial_sum(list.begin(), list.begin() + tiles, list.begin(), std::bit_xor());
+}
+
+// Of floats that are not NaN. As whole numbers, they leave the units that multiply free.
+HWY_INLINE Floats at_least_zero(Floats values) {
+  return hn::BitCast(floats, hn::Max(hn::BitCast(ints, values), hn::Zero(ints)));
 }
 
 HWY_INLINE void add_stroke(const Stroke& stroke, int first_row, Floats columns, Tile& u, Tile& v) {
@@ -143,7 +172,7 @@ HWY_INLINE void add_stroke(const Stroke& stroke, int first_row, Floats columns, 
 #pragma GCC unroll 8
   for (int j = 0; j < tile_rows; ++j) {
     const Floats squares = dx_squared + hn::Set(floats, stroke.dy_squared[first_row + j]);
-    const Floats inside = hn::Max(hn::Set(floats, 1) - squares * inverse_square, hn::Zero(floats));
+    const Floats inside = at_least_zero(hn::Set(floats, 1) - squares * inverse_square);
     const Floats turn = spin * inside * inside;
     u[j] -= turn * hn::Set(floats, stroke.dy[first_row + j]);
     v[j] += turn * dx;
@@ -153,11 +182,10 @@ HWY_INLINE void add_stroke(const Stroke& stroke, int first_row, Floats columns, 
 // `at` is the rectangle of `rows` within the block. A plain tile is all sea, and all inside it.
 template <bool IsPlain>
 HWY_INLINE void finish_tile(const Tile& u, const Tile& v, const PaintedRows& rows,
-                            const Ground& ground, const Rect& at, int first_row, std::int64_t i) {
+                            const std::uint8_t* heights, const Rect& at, int first_row, std::int64_t i) {
   constexpr hn::Rebind<std::uint8_t, decltype(ints)> bytes;
   const Floats v_scale = hn::Set(floats, rows.v_scale);
   const Ints lowest_land = hn::Set(ints, rows.sea_level + 1);
-  const std::uint8_t* const heights = ground.at(at.first_row, at.first_column + i);
 #pragma GCC unroll 8
   for (int k = 0; k < tile_rows; ++k) {
     const int j = first_row + k;
@@ -189,24 +217,29 @@ HWY_INLINE void paint_columns(Level& level, std::size_t strokes, const PaintedRo
     }
     return;
   }
-  const bool is_plain = heights.highest <= rows.sea_level && at.rows == PaintedRows::most &&
-                        east - west == vector_lanes;
+  const bool is_sea = heights.highest <= rows.sea_level;
+  const bool is_plain = is_sea && at.rows == PaintedRows::most && east - west == vector_lanes;
   const std::size_t tile = static_cast<std::size_t>(i) / vector_lanes % VortexCanvas::most_tiles;
   const Floats columns =
       hn::Iota(floats, 0) + hn::Set(floats, static_cast<int>(tile) * vector_lanes);
-  for (int first_row = 0; first_row < std::min<int>(at.rows, PaintedRows::most);
-       first_row += tile_rows) {
+#pragma GCC unroll 2
+  for (int tier = 0; tier < tiers; ++tier) {
+    const int first_row = tier * tile_rows;
+    if (first_row >= at.rows) return;
     Tile u(hn::Zero(floats));
     Tile v(hn::Zero(floats));
     for (std::size_t first = 0; first < strokes; first += 64) {
-      const VortexCanvas::StrokeBits& list = level.stroke_bits[first / 64];
-      std::uint64_t bits = list.columns[tile];
-      if (tile_rows < PaintedRows::most) bits &= list.halves[first_row / tile_rows];
-      for (; bits != 0; bits &= bits - 1)
-        add_stroke(level.strokes[first + std::countr_zero(bits)], first_row, columns, u, v);
+      const Stroke* const some = &level.strokes[first];
+      for (std::uint64_t bits = level.stroke_bits[first / 64 * tiers + tier][tile]; bits != 0; bits &= bits - 1)
+        add_stroke(some[std::countr_zero(bits)], first_row, columns, u, v);
     }
-    is_plain ? finish_tile<true>(u, v, rows, ground, at, first_row, i)
-             : finish_tile<false>(u, v, rows, ground, at, first_row, i);
+    if (is_plain) {
+      finish_tile<true>(u, v, rows, nullptr, at, first_row, i);
+      continue;
+    }
+    // Away from the coasts, nothing has prefetched the ground.
+    static constexpr std::array<std::uint8_t, Ground::square_rows * Ground::square_columns> deep{};
+    finish_tile<false>(u, v, rows, is_sea ? deep.data() : ground.at(at.first_row, west), at, first_row, i);
   }
 }
 
@@ -232,12 +265,16 @@ void paint_rows(Level& level, std::size_t first, std::size_t end, const PaintedR
   }
 }
 
+std::int64_t tile_columns() { return vector_lanes; }
+
 }  // namespace
 }  // namespace census::HWY_NAMESPACE
 HWY_AFTER_NAMESPACE();
 
 #if HWY_ONCE
 namespace census {
+
+std::int64_t PaintedRows::column_unit() { return CENSUS_DISPATCH(tile_columns)(); }
 
 void VortexCanvas::Ranges::make_room(std::size_t count) {
   std::fill_n(first.make_room(count + lanes) + count, lanes, 0);

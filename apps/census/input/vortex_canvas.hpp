@@ -31,9 +31,9 @@ struct Vortex {
 // A few rows to paint, and how their summed vortices become velocities.
 struct PaintedRows {
   static constexpr int most = 8;
-  static constexpr std::int64_t column_unit = Ground::square_columns;
+  static std::int64_t column_unit();
 
-  Rect rect;  // Its first column is a multiple of `column_unit` past the block's.
+  Rect rect;  // Its first column is a multiple of column_unit() past the block's.
   std::array<Components<float*>, most> out;  // A vector past the end is read and written back.
   std::array<float, most> flow;              // added to u
   std::array<float, most> u_scale;
@@ -51,14 +51,14 @@ class VortexCanvas {
     float x;
     float spin;
     float inverse_square;  // of its radius
-    bool spills;  // Rounding would give it a speed in a column just outside its range, which is
-                  // rare.
+    float outer_square;    // a little more than the square of its radius
+    bool spills;  // Rounding would give it a speed just outside its ranges, which is rare.
   };
 
   // A disc's part in some PaintedRows.
   struct Stroke {
     std::array<float, PaintedRows::most> dy;
-    std::array<float, PaintedRows::most> dy_squared;  // infinite in the rows that it misses
+    std::array<float, PaintedRows::most> dy_squared;  // If the disc spills, infinite outside it.
     Disc disc;
     // These three count from the first column that the strokes are made for.
     float column;
@@ -76,11 +76,8 @@ class VortexCanvas {
 
   static constexpr int most_tiles = 64;  // side by side, for one list of strokes
 
-  // A bit for each stroke that reaches some cells.
-  struct StrokeBits {
-    std::array<std::uint64_t, 2> halves;                // the southern and the northern rows
-    std::array<std::uint64_t, most_tiles + 1> columns;  // those of each tile, from west to east
-  };
+  // For each tile from west to east, a bit for each stroke that may reach it.
+  using StrokeBits = std::array<std::uint64_t, most_tiles + 1>;
 
   // What the kernel works on.
   struct Level {
@@ -89,7 +86,7 @@ class VortexCanvas {
     Ranges columns;
     Scratch<std::int32_t> picked;
     Scratch<Stroke> strokes;
-    Scratch<StrokeBits> stroke_bits;  // for each 64 strokes
+    Scratch<StrokeBits> stroke_bits;  // for each 64 strokes, and in those for each row of tiles
   };
 
   // Both must outlive this. No vortex may lie over `reach` south of an earlier one.
