@@ -51,7 +51,7 @@ class Feed {
         (level_ - field_.bounds.lower[depth_axis]) * rect.rows + first - rect.first_row;
     const std::int64_t column = rect.first_column - west_;
     for (const int c : {0, 1}) {
-      const std::byte* cells = patch.cells[c].data() + rows_before * row_bytes;
+      const std::byte* cells = patch.cells[c] + rows_before * row_bytes;
       for (const Components<float*>& row : out.subspan(first - first_row, end - first)) {
         __builtin_prefetch(cells + bytes_ahead);
         copy_row(cells, row_bytes, row[c] + column);

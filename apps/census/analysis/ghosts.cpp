@@ -10,28 +10,36 @@ namespace {
 // Cells of one block that lie in another's ghost layer. Across the seam of a periodic axis, `shift`
 // is added to their columns.
 struct Strip {
-  bw::Box box;
+  Rect rect;
   std::int64_t shift = 0;
 };
 
+// A message has a patch for each snapshot and strip. Each is this, and then u and v.
+struct PatchHeader {
+  std::int64_t snapshot = 0;
+  Rect rect;
+};
+
+std::size_t component_bytes(const bw::Box& box, const Rect& rect) {
+  return (box.upper[depth_axis] - box.lower[depth_axis]) * rect.cells() * sizeof(float);
+}
+
 // A wide ghost layer may go around a periodic axis several times.
-std::vector<Strip> strips(const bw::Decomposition& decomposition, bw::BlockId from, bw::BlockId to,
-                          bool only_seam) {
+void add_strips(const bw::Decomposition& decomposition, bw::BlockId from, bw::BlockId to,
+                bool only_seam, std::vector<Strip>& strips) {
   const bw::Grid& grid = decomposition.grid();
   const std::int64_t around = grid.cells[x_axis];
   const std::int64_t turns = grid.periodic[x_axis] ? divide_up(grid.ghost[x_axis], around) : 0;
   const bw::Box owned = decomposition.bounds(from);
   const bw::Box ghost_bounds = decomposition.ghost_bounds(to);
-  std::vector<Strip> result;
   for (std::int64_t shift = -turns * around; shift <= turns * around; shift += around) {
     bw::Box wanted = ghost_bounds;
     wanted.lower[x_axis] -= shift;
     wanted.upper[x_axis] -= shift;
     const bw::Box common = owned.intersect(wanted);
     if (common.cells() > 0 && (shift != 0 || (from != to && !only_seam)))
-      result.push_back({common, shift});
+      strips.push_back({Rect::of(common), shift});
   }
-  return result;
 }
 
 // The positions along `axis` of the blocks within the ghost layer of the one at `position`.
@@ -70,44 +78,66 @@ bw::Links ghost_links(const bw::Decomposition& decomposition, bool only_seam) {
               }
             }
             std::erase_if(targets, [&](bw::BlockId to) {
-              return only_seam && strips(decomposition, block, to, only_seam).empty();
+              std::vector<Strip> strips;
+              if (only_seam) add_strips(decomposition, block, to, only_seam, strips);
+              return only_seam && strips.empty();
             });
             return targets;
           }};
 }
 
-BoundaryRects::BoundaryRects(const bw::Block& block, const bw::Links& links, bool only_seam) {
-  for (const bw::BlockId to : links.targets(block.id())) {
-    for (const Strip& strip : strips(block.decomposition(), block.id(), to, only_seam)) {
-      Rect rect = rects_.emplace_back(Rect::of(strip.box));
-      rect.first_column += strip.shift;
-      destinations_.emplace_back(to, rect);
+void send_ghosts(const bw::Box& box,
+                 const std::function<std::unique_ptr<Reader>(std::int64_t)>& open, bool only_seam,
+                 const bw::Block& block, bw::Outbox<GhostMessage>& outbox) {
+  if (box.cells() == 0) return;
+  const std::int64_t snapshots = box.shape()[time_axis];
+  const auto patch_bytes = [&](const Strip& strip) {
+    return sizeof(PatchHeader) + 2 * component_bytes(box, strip.rect);
+  };
+  std::vector<Strip> strips;
+  std::vector<std::byte*> places;  // of each strip's next patch
+  strips.reserve(outbox.links().size());
+  places.reserve(outbox.links().size());
+  for (const bw::BlockId to : outbox.links()) {
+    add_strips(block.decomposition(), block.id(), to, only_seam, strips);
+    const std::span added = std::span(strips).subspan(places.size());
+    if (added.empty()) continue;
+    std::size_t bytes = 0;
+    for (const Strip& strip : added) bytes += snapshots * patch_bytes(strip);
+    std::byte* next = outbox.make(to, bytes).data();
+    for (const Strip& strip : added)
+      places.push_back(std::exchange(next, next + snapshots * patch_bytes(strip)));
+  }
+  if (strips.empty()) return;
+  for (std::int64_t t = box.lower[time_axis]; t < box.upper[time_axis]; ++t) {
+    std::vector<RectCopy> copies(strips.size());
+    for (std::size_t i = 0; i < strips.size(); ++i) {
+      PatchHeader header{t, strips[i].rect};
+      header.rect.first_column += strips[i].shift;
+      std::memcpy(places[i], &header, sizeof header);
+      std::byte* const u = places[i] + sizeof header;
+      copies[i] = {strips[i].rect, {u, u + component_bytes(box, header.rect)}};
+      places[i] += patch_bytes(strips[i]);
+    }
+    copy_rects(*open(t), box, copies);
+  }
+}
+
+std::vector<std::vector<Patch>> receive_ghosts(const bw::Box& box, bw::Inbox<GhostMessage>& inbox) {
+  constexpr std::size_t usual_patches = 8;
+  std::vector<std::vector<Patch>> snapshots(box.shape()[time_axis]);
+  for (std::vector<Patch>& patches : snapshots) patches.reserve(usual_patches);
+  for (const auto [from, message] : inbox) {
+    for (const std::byte* next = message.data(); next < message.data() + message.size();) {
+      PatchHeader header;
+      std::memcpy(&header, next, sizeof header);
+      const std::byte* const u = next + sizeof header;
+      const std::size_t bytes = component_bytes(box, header.rect);
+      snapshots.at(header.snapshot - box.lower[time_axis]).push_back({header.rect, {u, u + bytes}});
+      next = u + 2 * bytes;
     }
   }
-  // Reading any cell brings the block's level in from the disk. A block with no neighbors reads one
-  // too, so that `read_seconds` counts that time.
-  const bw::Coords corner = block.bounds().lower;
-  if (rects_.empty()) rects_.push_back({corner[y_axis], corner[x_axis], 1, 1});
-}
-
-void BoundaryRects::copy(Reader& reader, const bw::Box& box, std::int64_t snapshot,
-                         BoundaryCells& boundary_cells) const {
-  std::vector<Velocities> cells = copy_rects(reader, box, rects_);
-  for (std::size_t i = 0; i < destinations_.size(); ++i) {
-    boundary_cells[destinations_[i].first].push_back(
-        {snapshot, destinations_[i].second, std::move(cells[i])});
-  }
-}
-
-BoundaryCells read_boundary_cells(Source& source, const bw::Box& box, const bw::Block& block,
-                                  const bw::Links& links) {
-  BoundaryCells boundary_cells;
-  if (box.cells() == 0) return boundary_cells;
-  const BoundaryRects rects(block, links, source.has_margin());
-  for (std::int64_t t = box.lower[time_axis]; t < box.upper[time_axis]; ++t) {
-    rects.copy(*source.open(box, t), box, t, boundary_cells);
-  }
-  return boundary_cells;
+  return snapshots;
 }
 
 }  // namespace census

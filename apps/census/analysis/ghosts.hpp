@@ -1,11 +1,11 @@
 #pragma once
 
 // The census's ghost swap. Unlike Job::swap_ghosts it needs no array with a margin around it:
-// ghosts are used straight from the messages that brought them.
+// ghosts are read straight into messages, and are used from where those arrive.
 
 #include <blockwork/block.hpp>
 #include <blockwork/links.hpp>
-#include <map>
+#include <blockwork/messages.hpp>
 
 #include "census/input/source.hpp"
 
@@ -13,35 +13,23 @@ namespace census {
 
 // Some of a block's ghosts, through all the levels of a batch.
 struct Patch {
-  std::int64_t snapshot = 0;
-  Rect rect;  // across the seam, its columns lie outside the grid
-  Velocities cells;
+  Rect rect;                           // across the seam, its columns lie outside the grid
+  Components<const std::byte*> cells;  // floats in C order, inside a message
 };
 
-// The cells of a block that lie in the ghost layers of others, by the block that needs them.
-using BoundaryCells = std::map<bw::BlockId, std::vector<Patch>>;
+using GhostMessage = std::span<const std::byte>;
 
 // Links each block to those whose ghost layers hold any of its cells. Blocks whose readers have a
 // margin need `only_seam`.
 bw::Links ghost_links(const bw::Decomposition& decomposition, bool only_seam);
 
-// The parts of a block that lie in ghost layers.
-class BoundaryRects {
- public:
-  BoundaryRects(const bw::Block& block, const bw::Links& links, bool only_seam = false);
+// Sends the cells of `box` that lie in the ghost layers of others. It is as wide as the block, and
+// `open` gives a reader for each of its snapshots.
+void send_ghosts(const bw::Box& box,
+                 const std::function<std::unique_ptr<Reader>(std::int64_t)>& open, bool only_seam,
+                 const bw::Block& block, bw::Outbox<GhostMessage>& outbox);
 
-  // Adds their cells, through all levels of the reader's box, to `boundary_cells`.
-  void copy(Reader& reader, const bw::Box& box, std::int64_t snapshot,
-            BoundaryCells& boundary_cells) const;
-
- private:
-  std::vector<Rect> rects_;
-  std::vector<std::pair<bw::BlockId, Rect>> destinations_;
-};
-
-// Reads the boundary cells of some of the block's levels. `box` is as wide and as long in time as
-// the block.
-BoundaryCells read_boundary_cells(Source& source, const bw::Box& box, const bw::Block& block,
-                                  const bw::Links& links);
+// The patches of each snapshot of the same `box`. They are valid while the inbox is.
+std::vector<std::vector<Patch>> receive_ghosts(const bw::Box& box, bw::Inbox<GhostMessage>& inbox);
 
 }  // namespace census

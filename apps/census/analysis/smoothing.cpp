@@ -17,18 +17,11 @@ HWY_BEFORE_NAMESPACE();
 namespace census::HWY_NAMESPACE {
 namespace {
 
-#ifndef FM
-#define FM 0
-#endif
-#ifndef ST
-#define ST 512
-#endif
-HWY_INLINE Floats add(bool f, Floats a, Floats b) { return f ? hn::MulAdd(a, hn::Set(floats, 1), b) : a + b; }
 // What a pass does with its sums.
 enum class Ending : std::uint8_t { none, scale, scale_and_interleave };
 
 template <bool NearLand, Ending End>
-HWY_INLINE Floats sum_around(Floats c, Floats w, Floats e, Floats s, Floats n, int k) {
+HWY_INLINE Floats sum_around(Floats c, Floats w, Floats e, Floats s, Floats n) {
   const Floats four = hn::Set(floats, 4);
   if constexpr (NearLand) {
     const Floats around =
@@ -36,15 +29,62 @@ HWY_INLINE Floats sum_around(Floats c, Floats w, Floats e, Floats s, Floats n, i
     return End == Ending::none ? hn::MulAdd(four, c, around) : around + four * c;
   }
   // The products are exact unless they overflow, so fusing them with the sums changes no bit.
-  return hn::MulAdd(four, c, add(FM >> (4 + k) & 1, w + e, add(FM >> k & 1, s, n)));
+  return hn::MulAdd(four, c, (w + e) + (s + n));
 }
 
 using StepRows = std::array<float*, step_rows + 2>;
-using Column = Registers<Floats, step_rows>;
 
-// The results of a group overwrite the western neighbors of the next, so `before` keeps those.
+// The neighbors of a group's first and last phase, of which one lane each lies in another group.
+// The results of a group overwrite the western neighbors of the next, so this keeps those.
+class Edges {
+ public:
+#if HWY_TARGET == HWY_AVX2
+  // A shift across the halves of a vector needs a unit that adds, and a blend of two loads does
+  // not.
+  HWY_INLINE explicit Edges(float* seam) : seam_(seam) {}
+  HWY_INLINE void finish() const {}
+  HWY_INLINE void keep(int row, Floats last) {
+    hn::Store(last, floats, seam_ + row * vector_lanes);
+  }
+
+  HWY_INLINE Floats west(int row, const float* group, Floats /*last*/) const {
+    return {_mm256_blend_ps(_mm256_broadcast_ss(seam_ + (row + 1) * vector_lanes - 1),
+                            _mm256_loadu_ps(group + group_lanes - vector_lanes - 1), 0xFE)};
+  }
+  static HWY_INLINE Floats east(const float* group, Floats /*first*/) {
+    return {_mm256_blend_ps(_mm256_broadcast_ss(group + group_lanes), _mm256_loadu_ps(group + 1),
+                            0x7F)};
+  }
+
+ private:
+#else
+  HWY_INLINE explicit Edges(float* seam) : seam_(seam) {
+#pragma GCC unroll step_rows
+    for (int row = 0; row < step_rows; ++row)
+      kept_[row] = hn::Load(floats, seam + row * vector_lanes);
+  }
+  HWY_INLINE void finish() const {
+#pragma GCC unroll step_rows
+    for (int row = 0; row < step_rows; ++row)
+      hn::Store(kept_[row], floats, seam_ + row * vector_lanes);
+  }
+  HWY_INLINE void keep(int row, Floats last) { kept_[row] = last; }
+
+  HWY_INLINE Floats west(int row, const float* /*group*/, Floats last) const {
+    return west_of(last, kept_[row]);
+  }
+  static HWY_INLINE Floats east(const float* group, Floats first) {
+    return east_of(first, hn::Load(floats, group + group_lanes));
+  }
+
+ private:
+  Registers<Floats, step_rows> kept_;
+#endif
+  float* seam_;
+};
+
 template <bool NearLand, Ending End>
-HWY_INLINE void smooth_group(const StepRows& rows, std::int64_t i, Floats scale, Column& before) {
+HWY_INLINE void smooth_group(const StepRows& rows, std::int64_t i, Floats scale, Edges& edges) {
   Phases south;
   Phases center;
 #pragma GCC unroll 4
@@ -54,23 +94,15 @@ HWY_INLINE void smooth_group(const StepRows& rows, std::int64_t i, Floats scale,
   }
 #pragma GCC unroll step_rows
   for (int row = 0; row < step_rows; ++row) {
-#if defined(NP) && HWY_TARGET == HWY_AVX2
-    Floats west = hn::CombineShiftRightBytes<12>(floats, center[phases - 1], before[row]);
-    const Floats last_east = hn::CombineShiftRightBytes<4>(floats, hn::Load(floats, rows[row + 1] + i + group_lanes), center[0]);
-#else
-    Floats west = west_of(center[phases - 1], before[row]);
-    const Floats last_east = east_of(center[0], hn::Load(floats, rows[row + 1] + i + group_lanes));
-#endif
-    before[row] = center[phases - 1];
+    Floats west = edges.west(row, rows[row + 1] + i, center[phases - 1]);
+    const Floats last_east = Edges::east(rows[row + 1] + i, center[0]);
+    edges.keep(row, center[phases - 1]);
     Phases sums;
-#ifdef PF
-    if (row < PF) { __builtin_prefetch(rows[row] + i + 64); __builtin_prefetch(rows[row] + i + 80); }
-#endif
 #pragma GCC unroll 4
     for (int k = 0; k < phases; ++k) {
       const Floats north = hn::Load(floats, rows[row + 2] + i + k * vector_lanes);
       const Floats east = k + 1 < phases ? center[(k + 1) % phases] : last_east;
-      sums[k] = sum_around<NearLand, End>(center[k], west, east, south[k], north, k);
+      sums[k] = sum_around<NearLand, End>(center[k], west, east, south[k], north);
       if (End != Ending::none) sums[k] *= scale;
       if (End != Ending::scale_and_interleave)
         hn::Store(sums[k], floats, rows[row] + i + k * vector_lanes);
@@ -95,12 +127,9 @@ struct Strip {
 template <Ending End>
 HWY_NOINLINE void smooth_strip(const Strip& strip, const LandMask* masks) {
   StepRows rows;
-  Column before;
+  Edges edges(strip.seam);
 #pragma GCC unroll 16
   for (int row = 0; row < step_rows + 2; ++row) rows[row] = strip.rows[row];
-#pragma GCC unroll step_rows
-  for (int row = 0; row < step_rows; ++row)
-    before[row] = hn::Load(floats, strip.seam + row * vector_lanes);
   const std::uint32_t bands = strip.bands;
   const Floats scale = hn::Set(floats, strip.scale);
   const LandMask* const end = masks + strip.end_group;
@@ -108,17 +137,14 @@ HWY_NOINLINE void smooth_strip(const Strip& strip, const LandMask* masks) {
   for (const LandMask* mask = masks + strip.first_group; mask < end; ++mask, i += group_lanes) {
     if ((mask->sea & bands) == 0) {
 #pragma GCC unroll step_rows
-      for (int row = 0; row < step_rows; ++row) before[row] = hn::Set(floats, undefined);
+      for (int row = 0; row < step_rows; ++row) edges.keep(row, hn::Set(floats, undefined));
     } else if ((mask->land & bands) == 0) {
-      smooth_group<false, End>(rows, i, scale, before);
+      smooth_group<false, End>(rows, i, scale, edges);
     } else {
-      smooth_group<true, End>(rows, i, scale, before);
+      smooth_group<true, End>(rows, i, scale, edges);
     }
   }
-  float* const seam = strip.seam;
-#pragma GCC unroll step_rows
-  for (int row = 0; row < step_rows; ++row)
-    hn::Store(before[row], floats, seam + row * vector_lanes);
+  edges.finish();
 }
 
 // Long rows are cut into strips, so that a pass finds the results of the one before it in the
@@ -127,7 +153,7 @@ HWY_NOINLINE void smooth_strip(const Strip& strip, const LandMask* masks) {
 // strip.
 void smooth_lines(const Lines& lines, const LandMask* masks, std::int64_t passes,
                   bool defers_divisions, float* seams) {
-  constexpr std::int64_t strip_groups = ST / group_lanes;
+  constexpr std::int64_t strip_groups = 512 / group_lanes;
   const std::int64_t strips = divide_up(lines.groups, strip_groups);
   const std::int64_t width = divide_up(lines.groups, strips);
   const auto edge = [&](std::int64_t strip, std::int64_t pass) {

@@ -79,27 +79,27 @@ Batch::Batch(Source& source, const bw::Box& box, bool zero_is_land, Extremes& ex
   source.release(box);
 }
 
-BoundaryCells Batch::boundary_cells(const bw::Block& block, const bw::Links& links) const {
-  BoundaryCells boundary_cells;
-  BatchReader reader(box_, values_);
-  if (box_.cells() > 0) BoundaryRects(block, links).copy(reader, box_, 0, boundary_cells);
-  return boundary_cells;
+void Batch::send(const bw::Block& block, bw::Outbox<GhostMessage>& outbox) const {
+  const auto open = [this](std::int64_t) { return std::make_unique<BatchReader>(box_, values_); };
+  send_ghosts(box_, open, false, block, outbox);
 }
 
-void Batch::smooth(std::span<const Patch> ghosts, const Stages& stages, const Geometry& geometry) {
+void Batch::smooth(bw::Inbox<GhostMessage>& inbox, const Stages& stages, const Geometry& geometry) {
   BatchReader reader(box_, values_);
-  const Field field{box_, reader, ghosts, stages.ghost_width, true};
+  const std::vector ghosts = receive_ghosts(box_, inbox);
+  const Field field{box_, reader, ghosts[0], stages.ghost_width, true};
   smooth_only(field, geometry, {values_[0].data(), values_[1].data()});
 }
 
-std::vector<std::vector<Slice>> Batch::finish(std::span<const Patch> ghosts, const Stages& stages,
+std::vector<std::vector<Slice>> Batch::finish(bw::Inbox<GhostMessage>& inbox, const Stages& stages,
                                               const Geometry& geometry,
                                               const Criteria& criteria) const {
   if (box_.cells() == 0) return {};
   Criteria rest = criteria;
   rest.smooth -= static_cast<int>(stages.early_swaps * stages.ghost_width);
   BatchReader reader(box_, values_);
-  const Field field{box_, reader, ghosts, stages.ghost_width, true};
+  const std::vector ghosts = receive_ghosts(box_, inbox);
+  const Field field{box_, reader, ghosts[0], stages.ghost_width, true};
   std::vector<std::vector<Slice>> snapshots;
   for (Slice& slice : okubo_weiss(field, geometry, rest)) {
     if (snapshots.empty() || std::ssize(snapshots.back()) == levels_) snapshots.emplace_back();

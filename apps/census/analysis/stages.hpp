@@ -29,11 +29,11 @@ class Batch {
   // `box` may be empty. Adds to `extremes`, as Reader::look_for_lost_land does.
   Batch(Source& source, const bw::Box& box, bool zero_is_land, Extremes& extremes);
 
-  BoundaryCells boundary_cells(const bw::Block& block, const bw::Links& links) const;
-  void smooth(std::span<const Patch> ghosts, const Stages& stages, const Geometry& geometry);
+  void send(const bw::Block& block, bw::Outbox<GhostMessage>& outbox) const;
+  void smooth(bw::Inbox<GhostMessage>& inbox, const Stages& stages, const Geometry& geometry);
 
   // The remaining passes, and W: the slices of each snapshot.
-  std::vector<std::vector<Slice>> finish(std::span<const Patch> ghosts, const Stages& stages,
+  std::vector<std::vector<Slice>> finish(bw::Inbox<GhostMessage>& inbox, const Stages& stages,
                                          const Geometry& geometry, const Criteria& criteria) const;
 
   void serialize(auto& archive) { archive(levels_, box_, values_); }

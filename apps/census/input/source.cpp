@@ -63,26 +63,15 @@ void unpack_rect(Reader& reader, std::int64_t level, const Rect& rect, bool zero
   mark_land(out[0], out[1], rect.cells(), zero_is_land);
 }
 
-std::vector<Velocities> copy_rects(Reader& reader, const bw::Box& box,
-                                   std::span<const Rect> rects) {
-  const std::int64_t levels = box.shape()[depth_axis];
-  constexpr std::int64_t cell_bytes = sizeof(float);
-  std::vector<Velocities> copies;
-  for (const Rect& rect : rects) {
-    copies.push_back({bw::Bytes(levels * rect.cells() * cell_bytes),
-                      bw::Bytes(levels * rect.cells() * cell_bytes)});
-  }
-  for (std::int64_t k = 0; k < levels; ++k) {
-    for (std::size_t i = 0; i < rects.size(); ++i) {
-      const Components<Plane> planes = reader.read(box.lower[depth_axis] + k, rects[i]);
-      for (const int c : {0, 1}) {
-        const std::int64_t row_bytes = rects[i].columns * cell_bytes;
-        std::byte* out = copies[i][c].data() + k * rects[i].rows * row_bytes;
-        copy_rows(planes[c], rects[i].rows, row_bytes, out, row_bytes);
-      }
+void copy_rects(Reader& reader, const bw::Box& box, std::span<const RectCopy> copies) {
+  for (std::int64_t k = 0; k < box.shape()[depth_axis]; ++k) {
+    for (const auto& [rect, out] : copies) {
+      const Components<Plane> planes = reader.read(box.lower[depth_axis] + k, rect);
+      const std::int64_t row_bytes = rect.columns * std::int64_t{sizeof(float)};
+      for (const int c : {0, 1})
+        copy_rows(planes[c], rect.rows, row_bytes, out[c] + k * rect.rows * row_bytes, row_bytes);
     }
   }
-  return copies;
 }
 
 }  // namespace census

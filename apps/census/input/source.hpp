@@ -165,7 +165,12 @@ class Source {
 void unpack_rect(Reader& reader, std::int64_t level, const Rect& rect, bool zero_is_land,
                  const Components<float*>& out);
 
-// Copies of some rectangles of the reader's box, each through all of its levels.
-std::vector<Velocities> copy_rects(Reader& reader, const bw::Box& box, std::span<const Rect> rects);
+// A rectangle of a reader's box, and room for its floats at all levels, in C order.
+struct RectCopy {
+  Rect rect;
+  Components<std::byte*> out;
+};
+
+void copy_rects(Reader& reader, const bw::Box& box, std::span<const RectCopy> copies);
 
 }  // namespace census

@@ -291,9 +291,10 @@ class Painter : public Reader {
       : ocean_(ocean), scene_(std::move(scene)) {}
 
   Components<Plane> read(std::int64_t level, const Rect& rect) override {
-    const std::int64_t extra =
-        (rect.first_column - scene_->bounds.first_column) % PaintedRows::column_unit();
-    const Rect wide{rect.first_row, rect.first_column - extra, rect.rows, rect.columns + extra};
+    const std::int64_t unit = PaintedRows::column_unit();
+    const std::int64_t extra = (rect.first_column - scene_->bounds.first_column) % unit;
+    const Rect wide{rect.first_row, rect.first_column - extra, rect.rows,
+                    round_up(rect.columns + extra, unit)};
     const std::int64_t stride = round_up(wide.columns, lanes);
     float* const u = aligned(planes_.make_room(2 * wide.rows * stride + lanes));
     float* const v = u + wide.rows * stride;

@@ -36,7 +36,7 @@ class Ground {
     return &cells_[index_of(row, column)];
   }
   // Bounds for the heights in this cell's square, and in the one to its north.
-  Heights near(std::uint64_t row, std::uint64_t column) const {
+  const Heights& near(std::uint64_t row, std::uint64_t column) const {
     return squares_[row / square_rows * squares_in_row_ + column / square_columns];
   }
   // Asks for what the two calls above will read some rows further north.

@@ -37,6 +37,15 @@ HWY_INLINE std::int64_t after(double position) {
   return static_cast<std::int64_t>(__builtin_floor(position)) + 1;
 }
 
+HWY_INLINE void bound_files(std::size_t discs, Level& level) {
+  std::int32_t end = INT32_MIN;
+  for (std::size_t i = 0; i < discs; ++i)
+    level.files.end[i / lanes] = end = std::max(end, level.rows.end[i]);
+  std::int32_t first = INT32_MAX;
+  for (std::size_t i = discs; i-- > 0;)
+    level.files.first[i / lanes] = first = std::min(first, level.rows.first[i]);
+}
+
 void place_discs(std::span<const Vortex> vortices, float depth_share, const Rect block,
                  Level& level) {
   for (std::size_t i = 0; const Vortex vortex : vortices) {
@@ -53,9 +62,10 @@ void place_discs(std::span<const Vortex> vortices, float depth_share, const Rect
     level.columns.end[i] = column + east;
     level.rows.first[i] = south - block.first_row;
     level.rows.end[i] = north - block.first_row;
-    const float outside = std::min(
-        std::min(x - static_cast<float>(west - 1), static_cast<float>(east) - x),
-        static_cast<float>(std::min(y - static_cast<double>(south - 1), static_cast<double>(north) - y)));
+    const float outside =
+        std::min(std::min(x - static_cast<float>(west - 1), static_cast<float>(east) - x),
+                 static_cast<float>(
+                     std::min(y - static_cast<double>(south - 1), static_cast<double>(north) - y)));
     level.discs[i++] = {.y = y,
                         .column = column,
                         .x = x,
@@ -64,6 +74,7 @@ void place_discs(std::span<const Vortex> vortices, float depth_share, const Rect
                         .outer_square = vortex.radius * vortex.radius + 0.1F,
                         .spills = outside * outside * inverse_square < 1};
   }
+  bound_files(vortices.size(), level);
 }
 
 // A bit for each of a vector of ranges that has any cell from `first` up to `end`.
@@ -182,7 +193,8 @@ HWY_INLINE void add_stroke(const Stroke& stroke, int first_row, Floats columns, 
 // `at` is the rectangle of `rows` within the block. A plain tile is all sea, and all inside it.
 template <bool IsPlain>
 HWY_INLINE void finish_tile(const Tile& u, const Tile& v, const PaintedRows& rows,
-                            const std::uint8_t* heights, const Rect& at, int first_row, std::int64_t i) {
+                            const std::uint8_t* heights, const Rect& at, int first_row,
+                            std::int64_t i) {
   constexpr hn::Rebind<std::uint8_t, decltype(ints)> bytes;
   const Floats v_scale = hn::Set(floats, rows.v_scale);
   const Ints lowest_land = hn::Set(ints, rows.sea_level + 1);
@@ -205,23 +217,33 @@ HWY_INLINE void finish_tile(const Tile& u, const Tile& v, const PaintedRows& row
   }
 }
 
-// Paints the vector of columns from `i` on, with the first `strokes` of the level's.
+HWY_INLINE void add_strokes(const Stroke* strokes, std::uint64_t bits, int first_row,
+                            Floats columns, Tile& u, Tile& v) {
+  for (; bits != 0; bits &= bits - 1)
+    add_stroke(strokes[std::countr_zero(bits)], first_row, columns, u, v);
+}
+
+HWY_INLINE Floats columns_of(std::size_t tile) {
+  return hn::Iota(floats, 0) + hn::Set(floats, static_cast<int>(tile) * vector_lanes);
+}
+
+// Paints any vector of columns from `i` on, with the first `strokes` of the level's.
 HWY_INLINE void paint_columns(Level& level, std::size_t strokes, const PaintedRows& rows,
                               const Ground& ground, const Rect& at, std::int64_t i) {
   const std::int64_t west = at.first_column + i;
-  const std::int64_t east = at.first_column + std::min(i + vector_lanes, at.columns);
   const Ground::Heights heights = ground.near(at.first_row, west);
   if (heights.lowest > rows.sea_level) {
     for (int j = 0; j < at.rows; ++j) {
-      for (float* out : rows.out[j]) store_up_to(east - west, hn::Set(floats, undefined), out + i);
+      for (float* out : rows.out[j])
+        store_up_to(at.columns - i, hn::Set(floats, undefined), out + i);
     }
     return;
   }
-  const bool is_sea = heights.highest <= rows.sea_level;
-  const bool is_plain = is_sea && at.rows == PaintedRows::most && east - west == vector_lanes;
+  // Away from the coasts, nothing has prefetched the ground.
+  static constexpr std::array<std::uint8_t, Ground::square_rows * Ground::square_columns> deep{};
+  const std::uint8_t* const cells =
+      heights.highest <= rows.sea_level ? deep.data() : ground.at(at.first_row, west);
   const std::size_t tile = static_cast<std::size_t>(i) / vector_lanes % VortexCanvas::most_tiles;
-  const Floats columns =
-      hn::Iota(floats, 0) + hn::Set(floats, static_cast<int>(tile) * vector_lanes);
 #pragma GCC unroll 2
   for (int tier = 0; tier < tiers; ++tier) {
     const int first_row = tier * tile_rows;
@@ -229,18 +251,35 @@ HWY_INLINE void paint_columns(Level& level, std::size_t strokes, const PaintedRo
     Tile u(hn::Zero(floats));
     Tile v(hn::Zero(floats));
     for (std::size_t first = 0; first < strokes; first += 64) {
-      const Stroke* const some = &level.strokes[first];
-      for (std::uint64_t bits = level.stroke_bits[first / 64 * tiers + tier][tile]; bits != 0; bits &= bits - 1)
-        add_stroke(some[std::countr_zero(bits)], first_row, columns, u, v);
+      add_strokes(&level.strokes[first], level.stroke_bits[first / 64 * tiers + tier][tile],
+                  first_row, columns_of(tile), u, v);
     }
-    if (is_plain) {
-      finish_tile<true>(u, v, rows, nullptr, at, first_row, i);
-      continue;
-    }
-    // Away from the coasts, nothing has prefetched the ground.
-    static constexpr std::array<std::uint8_t, Ground::square_rows * Ground::square_columns> deep{};
-    finish_tile<false>(u, v, rows, is_sea ? deep.data() : ground.at(at.first_row, west), at, first_row, i);
+    finish_tile<false>(u, v, rows, cells, at, first_row, i);
   }
+}
+
+// The usual case, with all rows and one list of strokes. It paints whole vectors from `i` on while
+// they are all sea, and returns where it stopped.
+HWY_INLINE std::size_t paint_open_sea(const Level& level, const PaintedRows& rows,
+                                      const Ground& ground, const Rect& at, std::size_t i,
+                                      std::size_t end) {
+  const Stroke* const strokes = level.strokes.data();
+  const VortexCanvas::StrokeBits* const lists = level.stroke_bits.data();
+  const Ground::Heights* const squares = &ground.near(at.first_row, 0);
+  std::size_t tile = i / vector_lanes % VortexCanvas::most_tiles;
+  Floats columns = columns_of(tile);
+  for (; i + vector_lanes <= end; i += vector_lanes, ++tile) {
+    if (squares[(at.first_column + i) / Ground::square_columns].highest > rows.sea_level) break;
+#pragma GCC unroll 2
+    for (int tier = 0; tier < tiers; ++tier) {
+      Tile u(hn::Zero(floats));
+      Tile v(hn::Zero(floats));
+      add_strokes(strokes, lists[tier][tile], tier * tile_rows, columns, u, v);
+      finish_tile<true>(u, v, rows, nullptr, at, tier * tile_rows, i);
+    }
+    columns += hn::Set(floats, vector_lanes);
+  }
+  return i;
 }
 
 // Only the discs from `first` up to `end` can reach the rows.
@@ -260,8 +299,11 @@ void paint_rows(Level& level, std::size_t first, std::size_t end, const PaintedR
     const std::size_t strokes = pick(first, end, bits_at, level.picked.data());
     make_strokes(strokes, block.first_row,
                  {at.first_row, at.first_column + west, at.rows, east - west}, level);
-    for (std::int64_t i = west; i < east; i += vector_lanes)
-      paint_columns(level, strokes, rows, ground, at, i);
+    const bool is_usual = strokes > 0 && strokes <= 64 && at.rows == PaintedRows::most;
+    for (std::int64_t i = west; i < east; i += vector_lanes) {
+      if (is_usual) i = paint_open_sea(level, rows, ground, at, i, east);
+      if (i < east) paint_columns(level, strokes, rows, ground, at, i);
+    }
   }
 }
 
@@ -285,26 +327,21 @@ void VortexCanvas::start_level(float depth_share) {
   level_.discs.make_room(vortices_.size());
   level_.rows.make_room(vortices_.size());
   level_.columns.make_room(vortices_.size());
+  level_.files.make_room(divide_up(vortices_.size(), lanes));
   level_.picked.make_room(vortices_.size() + lanes);
   CENSUS_DISPATCH(place_discs)(vortices_, depth_share, ground_.bounds(), level_);
 }
 
 void VortexCanvas::paint(const PaintedRows& rows) {
-  // The vortices are nearly in order, so a bisection finds an index with none far north of `row`
-  // before it, and none far south of it from `coarsest` later on.
-  constexpr std::size_t coarsest = 32;
-  const auto index_near = [&](std::int64_t row) {
-    std::size_t low = 0;
-    for (std::size_t step = std::bit_floor(vortices_.size()); step >= coarsest; step /= 2) {
-      if (low + step < vortices_.size() && vortices_[low + step].y < static_cast<double>(row))
-        low += step;
-    }
-    return low;
+  const std::int64_t south = rows.rect.first_row - ground_.bounds().first_row;
+  const auto move_to = [&](std::int64_t row, const Scratch<std::int32_t>& limits,
+                           std::size_t& file) {
+    while (file > 0 && limits[file - 1] >= row) --file;
+    while (file * lanes < vortices_.size() && limits[file] < row) ++file;
   };
-  const std::size_t first = index_near(rows.rect.first_row - 2 * Vortex::reach);
-  const std::size_t last = index_near(rows.rect.first_row + rows.rect.rows + 2 * Vortex::reach);
-  CENSUS_DISPATCH(paint_rows)
-  (level_, first, std::min(last + coarsest, vortices_.size()), rows, ground_);
+  move_to(south + 1, level_.files.end, first_file_);
+  move_to(south + rows.rect.rows, level_.files.first, end_file_);
+  CENSUS_DISPATCH(paint_rows)(level_, first_file_ * lanes, end_file_ * lanes, rows, ground_);
 }
 
 }  // namespace census

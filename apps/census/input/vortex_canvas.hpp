@@ -52,11 +52,11 @@ class VortexCanvas {
     float spin;
     float inverse_square;  // of its radius
     float outer_square;    // a little more than the square of its radius
-    bool spills;  // Rounding would give it a speed just outside its ranges, which is rare.
+    bool spills;           // Rounding would give it a speed just outside its ranges, which is rare.
   };
 
   // A disc's part in some PaintedRows.
-  struct Stroke {
+  struct alignas(16) Stroke {
     std::array<float, PaintedRows::most> dy;
     std::array<float, PaintedRows::most> dy_squared;  // If the disc spills, infinite outside it.
     Disc disc;
@@ -64,6 +64,7 @@ class VortexCanvas {
     float column;
     float first_column;
     float end_column;
+    std::array<std::byte, 16> padding;  // to a power of two
   };
 
   // The rows or the columns of the block that each of some discs reaches, and then `lanes` more.
@@ -84,12 +85,15 @@ class VortexCanvas {
     Scratch<Disc> discs;
     Ranges rows;
     Ranges columns;
+    // For each `lanes` discs: the first row that they or later ones reach, and the end of the rows
+    // that they or earlier ones reach.
+    Ranges files;
     Scratch<std::int32_t> picked;
     Scratch<Stroke> strokes;
     Scratch<StrokeBits> stroke_bits;  // for each 64 strokes, and in those for each row of tiles
   };
 
-  // Both must outlive this. No vortex may lie over `reach` south of an earlier one.
+  // Both must outlive this. It is quickest if the vortices are nearly in order from south to north.
   VortexCanvas(const Ground& ground, std::span<const Vortex> vortices)
       : ground_(ground), vortices_(vortices) {}
 
@@ -103,6 +107,9 @@ class VortexCanvas {
   const Ground& ground_;
   std::span<const Vortex> vortices_;
   Level level_;
+  // Of `files`, those that could reach the rows painted last.
+  std::size_t first_file_ = 0;
+  std::size_t end_file_ = 0;
 };
 
 }  // namespace census

@@ -45,9 +45,16 @@ void write_displaced_coordinates(NetcdfFile& file, const Axes& axes,
   }
 }
 
+Velocities room_for(const bw::Box& box) {
+  return {bw::Bytes(box.cells() * sizeof(float)), bw::Bytes(box.cells() * sizeof(float))};
+}
+
 Velocities read_cells(Source& source, const bw::Box& box) {
   const std::int64_t t = box.lower[time_axis];
-  return copy_rects(*source.open(box, t), box, std::array{Rect::of(box)})[0];
+  Velocities cells = room_for(box);
+  copy_rects(*source.open(box, t), box,
+             std::array{RectCopy{Rect::of(box), {cells[0].data(), cells[1].data()}}});
+  return cells;
 }
 
 // Each cell's eastern and northern faces, for whole rows. A face beside land is missing.
@@ -55,7 +62,7 @@ Velocities read_faces(Source& source, const bw::Box& box) {
   bw::Box wide = box;
   wide.upper[y_axis] = std::min(box.upper[y_axis] + 1, source.axes().shape()[y_axis]);
   const Velocities cells = read_cells(source, wide);
-  Velocities faces{bw::Bytes(box.cells() * sizeof(float)), bw::Bytes(box.cells() * sizeof(float))};
+  Velocities faces = room_for(box);
   auto* u = reinterpret_cast<float*>(faces[0].data());
   auto* v = reinterpret_cast<float*>(faces[1].data());
   const std::int64_t rows = wide.shape()[y_axis];
