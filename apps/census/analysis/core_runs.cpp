@@ -42,10 +42,14 @@ HWY_INLINE void store_picked(const Compressor& pick, Words values, std::uint32_t
   hn::StoreU(hn::BitCast(words, pick(hn::BitCast(floats, values))), words, out);
 }
 
-// Lists twice the place of each candidate. Those of a first band come from memory meanwhile.
-HWY_INLINE void list_places(std::span<const CandidateGroup> groups, const CoreRuns& runs,
+// Stores `first` plus the number of each picked lane.
+HWY_INLINE void store_numbers(const Compressor& pick, Words first, std::uint32_t* out) {
+  hn::StoreU(hn::BitCast(words, pick.numbers()) + first, words, out);
+}
+
+// Lists the place of each candidate. Those of a first band come from memory meanwhile.
+HWY_INLINE void list_places(std::span<const CandidateGroup> groups, const CoreRuns runs,
                             std::uint32_t* places, Trickle ahead) {
-  const Words steps = hn::Iota(words, 0) + hn::Iota(words, 0);
   std::size_t count = 0;
   for (const CandidateGroup group : groups) {
     ahead.take(sizeof group);
@@ -54,8 +58,8 @@ HWY_INLINE void list_places(std::span<const CandidateGroup> groups, const CoreRu
 #pragma GCC unroll 4
     for (int lane = 0; lane < lanes; lane += vector_lanes) {
       const std::uint32_t bits = group.bits >> lane & ((1U << vector_lanes) - 1);
-      store_picked(Compressor(bits), steps + hn::Set(words, 2 * (group.place + lane)),
-                   places + count);
+      store_numbers(Compressor(bits), hn::Set(words, group.place) + hn::Set(words, lane),
+                    places + count);
       count += std::popcount(bits);
     }
   }
@@ -65,16 +69,17 @@ HWY_INLINE void list_places(std::span<const CandidateGroup> groups, const CoreRu
 // A candidate's key is twice its place, plus 1 if its vorticity is positive. So the keys of a run
 // rise by 2. For each run this stores its first key in `column`, and its end in `cells`.
 HWY_INLINE std::size_t list_runs(const std::uint32_t* places, std::size_t candidates,
-                                 float threshold, const CoreRuns& runs, Trickle ahead) {
+                                 float threshold, const CoreRuns runs, Trickle ahead) {
   std::size_t starts = 0;
   std::size_t ends = 0;
-  Words indices = hn::Iota(words, 0);
+  Words index = hn::Zero(words);
   Floats keys_before = hn::Zero(floats);
   std::uint32_t cores = 0;  // bit 0 is for the candidate before the vector
   for (std::size_t i = 0; i <= candidates; i += vector_lanes) {
     ahead.take(sizeof(Floats));
     const Mask is_positive = hn::Gt(hn::LoadU(floats, runs.vorticity + i), hn::Zero(floats));
-    const Words keys = add_one_if(is_positive, hn::LoadU(words, places + i));
+    const Words place = hn::LoadU(words, places + i);
+    const Words keys = add_one_if(is_positive, place + place);
     const Words west = hn::BitCast(words, west_of(hn::BitCast(floats, keys), keys_before));
     const Mask is_next = hn::RebindMask(floats, hn::Eq(keys, west + hn::Set(words, 2)));
     const std::uint32_t own =
@@ -85,12 +90,12 @@ HWY_INLINE std::size_t list_runs(const std::uint32_t* places, std::size_t candid
     const std::uint32_t end_bits = (cores ^ continues) & ((1U << vector_lanes) - 1);
     const Compressor pick_starts(start_bits);
     store_picked(pick_starts, keys, runs.column + starts);
-    store_picked(pick_starts, indices, runs.candidate + starts);
-    store_picked(Compressor(end_bits), indices, runs.cells + ends);
+    store_numbers(pick_starts, index, runs.candidate + starts);
+    store_numbers(Compressor(end_bits), index, runs.cells + ends);
     starts += std::popcount(start_bits);
     ends += std::popcount(end_bits);
     keys_before = hn::BitCast(floats, keys);
-    indices += hn::Set(words, vector_lanes);
+    index += hn::Set(words, vector_lanes);
   }
   return starts;
 }
@@ -121,8 +126,21 @@ std::size_t find_runs(const Slice::Band& band, const Slice::Band& next, int colu
 template <class Vector>
 using ForRuns = Registers<Vector, double_lanes>;
 
-// Adds the lanes of each vector, from first to last, to one lane of `sums`.
-HWY_INLINE Doubles add_in_order(ForRuns<Doubles>& terms, Doubles sums) {
+HWY_INLINE void transpose(ForRuns<Doubles>& terms) {
+#if HWY_TARGET == HWY_AVX2  // Each deinterleave would cross the halves of its vectors twice.
+#pragma GCC unroll 2
+  for (int k = 0; k < 4; k += 2) {
+    const Doubles even = hn::InterleaveLower(doubles, terms[k], terms[k + 1]);
+    terms[k + 1] = hn::InterleaveUpper(doubles, terms[k], terms[k + 1]);
+    terms[k] = even;
+  }
+#pragma GCC unroll 2
+  for (int k = 0; k < 2; ++k) {
+    const Doubles lower = hn::ConcatLowerLower(doubles, terms[k + 2], terms[k]);
+    terms[k + 2] = hn::ConcatUpperUpper(doubles, terms[k + 2], terms[k]);
+    terms[k] = lower;
+  }
+#else
 #pragma GCC unroll 3
   for (int done = 1; done < double_lanes; done *= 2) {
     ForRuns<Doubles> next;
@@ -135,6 +153,12 @@ HWY_INLINE Doubles add_in_order(ForRuns<Doubles>& terms, Doubles sums) {
 #pragma GCC unroll 8
     for (int k = 0; k < double_lanes; ++k) terms[k] = next[k];
   }
+#endif
+}
+
+// Adds the lanes of each vector, from first to last, to one lane of `sums`.
+HWY_INLINE Doubles add_in_order(ForRuns<Doubles>& terms, Doubles sums) {
+  transpose(terms);
 #pragma GCC unroll 8
   for (int k = 0; k < double_lanes; ++k) sums += terms[k];
   return sums;
@@ -142,6 +166,13 @@ HWY_INLINE Doubles add_in_order(ForRuns<Doubles>& terms, Doubles sums) {
 
 // The least lane of each vector, in the first lanes.
 HWY_INLINE Floats least_lanes(ForRuns<Floats>& values) {
+#if HWY_TARGET == HWY_AVX2
+  const auto fold = [](Floats a, Floats b) HWY_ATTR {
+    return hn::Min(hn::InterleaveLower(floats, a, b), hn::InterleaveUpper(floats, a, b));
+  };
+  const Floats of_halves = fold(fold(values[0], values[2]), fold(values[1], values[3]));
+  return hn::Min(of_halves, hn::SwapAdjacentBlocks(of_halves));
+#else
 #pragma GCC unroll 4
   for (int count = double_lanes; count > 0; count /= 2) {
 #pragma GCC unroll 4
@@ -151,14 +182,14 @@ HWY_INLINE Floats least_lanes(ForRuns<Floats>& values) {
     }
   }
   return values[0];
+#endif
 }
 
 // Adds a vector of cells of each of the runs from `first` on, after the first `done` of them. From
 // `lanes` on, those of a short run could lie past the end of the candidates.
 template <bool IsFar>
 HWY_INLINE void add_cells(const CoreRuns& runs, std::size_t first, std::uint32_t done,
-                          const double* widths, Floats& min_w, Doubles& sums) {
-  ForRuns<Floats> w;
+                          const double* widths, ForRuns<Floats>& w, Doubles& sums) {
   ForRuns<Doubles> west;
   ForRuns<Doubles> east;
   const Ints cells = hn::Iota(ints, 0) + hn::Set(ints, done);
@@ -168,13 +199,12 @@ HWY_INLINE void add_cells(const CoreRuns& runs, std::size_t first, std::uint32_t
     const std::size_t candidate = runs.candidate[first + k] + skipped;
     const double* const width = widths + runs.column[first + k] + skipped;
     const Mask is_own = hn::RebindMask(floats, hn::Lt(cells, hn::Set(ints, runs.cells[first + k])));
-    w[k] = hn::IfThenElseZero(is_own, hn::LoadU(floats, runs.w + candidate));
+    w[k] = hn::Min(w[k], hn::IfThenElseZero(is_own, hn::LoadU(floats, runs.w + candidate)));
     for_each_half(hn::IfThenElseZero(is_own, hn::LoadU(floats, runs.vorticity + candidate)),
                   [&](int lane, Doubles values) HWY_ATTR {
                     (lane == 0 ? west : east)[k] = values * hn::LoadU(doubles, width + lane);
                   });
   }
-  min_w = hn::Min(min_w, least_lanes(w));
   sums = add_in_order(west, sums);
   if (vector_lanes > 1) sums = add_in_order(east, sums);
 }
@@ -186,16 +216,18 @@ HWY_FLATTEN void sum_rectilinear(const CoreRuns runs, const double* widths, floa
   Trickle ahead(runs.wanted_soon);
   for (std::size_t first = 0; first < runs.count; first += double_lanes) {
     ahead.take(usual_candidates * double_lanes * sizeof(float));
-    Floats min_w = hn::Zero(floats);
+    ForRuns<Floats> w(hn::Zero(floats));
     Doubles sums = hn::Zero(doubles);
+#pragma GCC unroll 2
     for (std::uint32_t done = 0; done < lanes; done += vector_lanes)
-      add_cells<false>(runs, first, done, widths, min_w, sums);
+      add_cells<false>(runs, first, done, widths, w, sums);
     constexpr hn::Rebind<std::uint32_t, decltype(doubles)> narrow;
     const auto cells = hn::LoadU(narrow, runs.cells + first);
     for (std::uint32_t done = lanes; !hn::AllFalse(narrow, hn::Gt(cells, hn::Set(narrow, done)));
          done += vector_lanes) {
-      add_cells<true>(runs, first, done, widths, min_w, sums);
+      add_cells<true>(runs, first, done, widths, w, sums);
     }
+    const Floats min_w = least_lanes(w);
     if (first + vector_lanes <= runs.count) {
       hn::StoreU(min_w, floats, all_min_w + first);
       hn::StoreU(sums, doubles, all_sums + first);

@@ -93,6 +93,7 @@ std::vector<Slice> okubo_weiss(const Field& field, const Geometry& geometry,
                                const Criteria& criteria) {
   Sweep sweep(field, geometry, criteria);
   std::vector<Slice> slices;
+  slices.reserve(field.bounds.shape()[depth_axis]);
   for (std::int64_t k = field.bounds.lower[depth_axis]; k < field.bounds.upper[depth_axis]; ++k) {
     slices.push_back(sweep.slice(k));
   }

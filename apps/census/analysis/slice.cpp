@@ -10,6 +10,7 @@ namespace {
 // Bands of one size can take each other's memory, and stay in the cache while their runs are
 // summed.
 constexpr std::int64_t band_candidates = 8192;
+constexpr std::size_t usual_bands = 4;
 constexpr std::int64_t least_rows_in_band = 8;
 
 }  // namespace
@@ -42,6 +43,7 @@ void BandWriter::end_band() {
   const auto up_to = [](const bw::Bytes& bytes, const void* last) {
     return bytes.slice(0, static_cast<const std::byte*>(last) - bytes.data());
   };
+  bands_.reserve(usual_bands);
   Slice::Band& band = bands_.emplace_back(Slice::Band{
       open_.first_row, up_to(open_.groups, end.group), up_to(open_.w, std::fill_n(end.w, lanes, 0)),
       up_to(open_.vorticity, std::fill_n(end.vorticity, lanes, 0))});

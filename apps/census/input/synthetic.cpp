@@ -259,6 +259,8 @@ class SceneCache {
     // Scaling u by the shape of a cell keeps the flow free of divergence.
     const double aspect = 360 * static_cast<double>(ocean.axes.y.values.size()) /
                           (latitudes * static_cast<double>(ocean.axes.x.values.size()));
+    scene.narrowing.reserve(rect.rows);
+    scene.flow.reserve(rect.rows);
     for (std::int64_t row = rect.first_row; row < rect.first_row + rect.rows; ++row) {
       scene.narrowing.push_back(
           static_cast<float>(aspect * wave(ocean.axes.y.values[row] / 360 + 0.25)));

@@ -91,8 +91,7 @@ HWY_INLINE std::size_t pick(std::size_t first, std::size_t end, const auto& bits
   std::size_t count = 0;
   for (std::size_t index = first; index < end; index += vector_lanes) {
     const std::uint32_t bits = bits_at(index);
-    const Floats indices = hn::BitCast(floats, hn::Iota(ints, 0) + hn::Set(ints, index));
-    hn::StoreU(hn::BitCast(ints, Compressor(bits)(indices)), ints, list + count);
+    hn::StoreU(Compressor(bits).numbers() + hn::Set(ints, index), ints, list + count);
     count += std::popcount(bits);
   }
   return count;

@@ -53,6 +53,11 @@ class Compressor {
     return hn::BitCast(Tag(),
                        hn::Vec512<std::int32_t>{_mm512_mask_compress_epi32(raw, bits_, raw)});
   }
+  // The numbers of the lanes whose bits are set.
+  HWY_INLINE auto numbers() const {
+    const hn::RebindToSigned<Tag> ints;
+    return hn::BitCast(ints, (*this)(hn::BitCast(Tag(), hn::Iota(ints, 0))));
+  }
 
  private:
   __mmask16 bits_;
@@ -60,12 +65,14 @@ class Compressor {
   HWY_INLINE explicit Compressor(std::uint32_t /*bits*/) {}
 
   HWY_INLINE hn::Vec<Tag> operator()(hn::Vec<Tag> values) const { return values; }
+  HWY_INLINE auto numbers() const { return hn::Zero(hn::RebindToSigned<Tag>()); }
 #else
   HWY_INLINE explicit Compressor(std::uint32_t bits) : order_(&orders[bits * lanes]) {}
 
   HWY_INLINE hn::Vec<Tag> operator()(hn::Vec<Tag> values) const {
     return hn::TableLookupLanes(values, hn::SetTableIndices(Tag(), order_));
   }
+  HWY_INLINE auto numbers() const { return hn::Load(hn::RebindToSigned<Tag>(), order_); }
 
  private:
   static constexpr int lanes = hn::MaxLanes(Tag());

@@ -14,5 +14,7 @@ namespace bw::components {
 Bytes pack_runs(Runs runs, std::uint32_t row_stride = 0);
 // Throws Malformed.
 std::vector<LabelRun> unpack_runs(const Bytes& bytes);
+// The same, into the start of `room`. That only grows, so a series of calls clears little memory.
+Runs unpack_runs(const Bytes& bytes, std::vector<LabelRun>& room);
 
 }  // namespace bw::components

@@ -33,11 +33,13 @@ struct Seam {
 components::Tracks link(std::span<const Component> regions, const Seam& before, const Seam& now) {
   BW_REQUIRE(before.runs.size() == now.runs.size());
   std::vector<std::vector<components::Overlap>> overlaps;
+  std::array<std::vector<LabelRun>, 2> room;
   auto earlier = before.runs.begin();
   for (const auto& [holder, runs] : now.runs) {
     const std::size_t count = now.renumbering.value().of_part(overlaps.size()).size();
-    overlaps.push_back(components::overlaps_between(components::unpack_runs(earlier++->second),
-                                                    components::unpack_runs(runs), count));
+    overlaps.push_back(
+        components::overlaps_between(components::unpack_runs(earlier++->second, room[0]),
+                                     components::unpack_runs(runs, room[1]), count));
   }
   return {regions, overlaps, before.renumbering.value(), now.renumbering.value()};
 }
