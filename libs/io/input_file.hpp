@@ -61,6 +61,8 @@ class InputFile {
   virtual bool may_be_a_copy() const { return false; }
   // Whether the system has that byte in memory. False if it cannot tell.
   virtual bool is_cached(std::int64_t /*offset*/) const { return false; }
+  // Asks the system to bring a range into its memory, and does not wait for it.
+  virtual void will_read(std::int64_t /*offset*/, std::int64_t /*bytes*/) const {}
 
   // These fill all that they are given, or throw. The first is for cells. The second is for headers
   // and indexes, which are read in many small pieces.

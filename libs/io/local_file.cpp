@@ -143,6 +143,8 @@ std::shared_ptr<const LocalFile> LocalFile::open_and_cache(const std::string& pa
   return entry->file = open_if_present(path);
 }
 
+bool LocalFile::are_all_on_own_disks() { return !OpenFiles::of_process().may_wait_for_ever(); }
+
 LocalFile::LocalFile(const std::string& path, Opened opened)
     : InputFile(path, version_of(path, opened)),
       fd_(std::move(opened.fd)),
@@ -205,6 +207,15 @@ bool LocalFile::is_cached(std::int64_t offset) const {
   char byte = 0;
   const iovec buffer{&byte, 1};
   return preadv2(descriptor(), &buffer, 1, offset, RWF_NOWAIT) == 1;
+}
+
+// Linux cuts each piece of advice down to what the disk reads ahead, which is often 128 KB.
+void LocalFile::will_read(std::int64_t offset, std::int64_t bytes) const {
+  constexpr std::int64_t step_bytes = 128 << 10;
+  const std::int64_t end = offset + bytes;
+  if (is_cached(offset + bytes / 2)) return;  // its ends may have come along with its neighbors
+  for (; offset < end; offset += step_bytes)
+    posix_fadvise(descriptor(), offset, std::min(step_bytes, end - offset), POSIX_FADV_WILLNEED);
 }
 
 bool LocalFile::has_changed() const {

@@ -18,6 +18,8 @@ class LocalFile final : public InputFile, public std::enable_shared_from_this<Lo
   static std::shared_ptr<const LocalFile> open_cached(const std::string& path, FileStamp stamp,
                                                       std::uint64_t opening);
   static std::shared_ptr<const LocalFile> open_and_cache(const std::string& path);
+  // Whether this process has opened files, and none of them on a shared file system.
+  static bool are_all_on_own_disks();
 
   struct Opened {
     Fd fd;
@@ -31,6 +33,7 @@ class LocalFile final : public InputFile, public std::enable_shared_from_this<Lo
   bool is_on_shared_file_system() const override { return file_system_.is_shared; }
   bool may_be_a_copy() const override { return may_be_a_copy_; }
   bool is_cached(std::int64_t offset) const override;
+  void will_read(std::int64_t offset, std::int64_t bytes) const override;
   void check_unchanged() const override;
   void check_not_being_written() const override;
 

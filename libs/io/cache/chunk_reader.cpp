@@ -4,6 +4,7 @@
 
 #include "io/codecs.hpp"
 #include "io/file_index.hpp"
+#include "io/local_file.hpp"
 
 namespace bw::io {
 namespace {
@@ -23,6 +24,9 @@ constexpr std::int64_t lookahead_bytes = 32 << 20;
 constexpr std::size_t min_lookahead_chunks = 8;
 constexpr std::size_t max_shared_chunks = 64;
 constexpr std::size_t max_lookahead_chunks = 256;
+
+// Smaller chunks are better read together with their neighbors.
+constexpr std::int64_t min_on_demand_bytes = 128 << 10;
 
 // A worker cannot wait for the network and for the cache at once, so it looks at each in turn.
 constexpr Duration poll_interval = 1ms;
@@ -177,6 +181,7 @@ void ChunkReader::request(ChunkPlanner& planner, std::span<Pending> parts, Need 
   const bool may_map = need == Need::now && planner.block();
   std::vector<Chunk> coming;
   std::vector<Chunk> own;
+  std::vector<Chunk> advised;
   for (Pending& pending : parts) {
     const ChunkPart& part = *pending.part;
     if (may_map) pending.at_hand = mapped_.find(part, *planner.block());
@@ -195,6 +200,11 @@ void ChunkReader::request(ChunkPlanner& planner, std::span<Pending> parts, Need 
       pending.at_hand = mapped_.add(part, *planner.block());
     }
     if (pending.at_hand || leave_to_peer(planner, pending, need)) continue;
+    if (is_decoded_on_demand(planner, part, need)) {
+      if (need == Need::now) cache_.want(part.chunk, planner.lifetime(part), /*queue=*/false);
+      if (queue) advised.push_back(part.chunk);
+      continue;
+    }
 
     const bool is_own =
         need == Need::now && part.chunk.array->is_remote() && !read_ahead_.is_available();
@@ -205,7 +215,23 @@ void ChunkReader::request(ChunkPlanner& planner, std::span<Pending> parts, Need 
     if (part.chunk.array->is_compressed()) decoders_.start();
   }
   read_ahead_.add(std::move(coming), need);
+  read_ahead_.advise(advised);
   read_ahead_.read_now(std::move(own));
+}
+
+// A worker that has one core, and a window to itself, gains nothing by decoding early. If it
+// decodes each chunk when a block first needs it, a few buffers serve for all. Should a distant
+// window go to several workers, its blocks will ask again. See journal/stored-bytes-to-rows.md.
+bool ChunkReader::is_decoded_on_demand(const ChunkPlanner& planner, const ChunkPart& part,
+                                       Need need) const {
+  if (worker_ == nullptr || !worker_->slides() || worker_->spare_cores() > 0) return false;
+  const StoredArray& array = *part.chunk.array;
+  if (!array.is_compressed() || array.decoded_bytes() < min_on_demand_bytes) return false;
+  if (array.is_remote() || !LocalFile::are_all_on_own_disks()) return false;
+  if (need == Need::distant) return true;
+  return planner.block() &&
+         std::cmp_equal(worker_->own_blocks().size(), worker_->decomposition().block_count()) &&
+         !planner.lifetime(part).is_long;
 }
 
 // False if the chunk is to be read on this machine.

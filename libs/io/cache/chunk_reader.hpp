@@ -65,6 +65,8 @@ class ChunkReader final : public detail::InputService {
   bool may_use_network() const;
   void prefetch(ChunkPlanner& planner, const std::vector<ChunkPart>& parts);
   void request(ChunkPlanner& planner, std::span<Pending> parts, ReadAhead::Need need, bool queue);
+  bool is_decoded_on_demand(const ChunkPlanner& planner, const ChunkPart& part,
+                            ReadAhead::Need need) const;
   bool leave_to_peer(ChunkPlanner& planner, Pending& pending, ReadAhead::Need need);
   std::optional<ChunkView> try_get(ChunkPlanner& planner, Pending& pending, std::uint64_t began_at);
   void read_here(const ChunkFetcher::Order& order);

@@ -119,6 +119,30 @@ void ReadAhead::add(std::vector<Chunk> chunks, Need need) {
   threads_.empty() ? void(start_thread()) : has_work_.notify_one();
 }
 
+void ReadAhead::advise(std::span<const Chunk> chunks) {
+  if (chunks.empty() || !is_available()) return;
+  const std::lock_guard lock(mutex_);
+  for (const Chunk& chunk : chunks) {
+    const std::uint64_t name = chunk.array->id() + chunk.index;
+    if (std::exchange(lately_advised_[name % lately_advised_.size()], name) != name)
+      to_advise_.push_back(chunk);
+  }
+  if (!to_advise_.empty()) has_work_.notify_one();
+}
+
+void ReadAhead::give_advice(std::unique_lock<std::mutex>& lock) {
+  const std::vector<Chunk> chunks = std::exchange(to_advise_, {});
+  lock.unlock();
+  for (const Chunk& chunk : chunks) {
+    try {
+      const ChunkLocation location = chunk.array->locate(chunk.index);
+      if (location.file) location.file->will_read(location.offset, location.bytes);
+    } catch (const std::exception&) {  // NOLINT(bugprone-empty-catch): its reader will meet it
+    }
+  }
+  lock.lock();
+}
+
 void ReadAhead::read_now(std::vector<Chunk> chunks) {
   std::erase_if(chunks, [&](const Chunk& chunk) { return !cache_.claim_for_reading(chunk); });
   for (std::size_t first = 0; first < chunks.size(); first += max_run_chunks) {
@@ -160,6 +184,10 @@ std::int64_t ReadAhead::bytes_of(const Chunk& chunk) const {
 void ReadAhead::run_thread() {
   std::unique_lock lock(mutex_);
   while (!is_stopping_) {
+    if (!to_advise_.empty()) {
+      give_advice(lock);
+      continue;
+    }
     if (const Clock::time_point next = next_read_at(); Clock::now() < next) {
       ++idle_threads_;
       next < Clock::time_point::max() ? void(has_work_.wait_until(lock, next))

@@ -36,6 +36,8 @@ class ReadAhead {
 
   // Takes chunks that have been queued, here or by another process.
   void add(std::vector<Chunk> chunks, Need need);
+  // Has the system read the stored bytes into its own memory. They take no room in the cache.
+  void advise(std::span<const Chunk> chunks);
   // Where there are no threads, the caller reads queued chunks of a store itself, side by side.
   void read_now(std::vector<Chunk> chunks);
   bool is_busy();  // whether stored bytes may be about to arrive
@@ -49,6 +51,7 @@ class ReadAhead {
   bool may_begin_read() const;
   std::int64_t bytes_of(const Chunk& chunk) const;
   void run_thread();
+  void give_advice(std::unique_lock<std::mutex>& lock);
   std::vector<Chunk> claim_run(std::deque<Chunk>& line);
   void claim_neighbors(const Chunk& chunk, std::vector<Chunk>& run);
   void wait_for_room(std::vector<Chunk> deferred, bool is_distant);
@@ -67,6 +70,8 @@ class ReadAhead {
   std::deque<Chunk> deferred_;
   // These count as deferred too, so that nobody waits for them, and come last.
   std::deque<Chunk> distant_;
+  std::vector<Chunk> to_advise_;
+  std::array<std::uint64_t, 256> lately_advised_{};  // Neighboring blocks name the same chunks.
   std::optional<Clock::time_point> full_since_;
   Clock::time_point retry_at_;
   std::vector<std::thread> threads_;
