@@ -25,19 +25,31 @@ const std::int64_t page_bytes = sysconf(_SC_PAGESIZE);
 
 std::int64_t page_start(std::int64_t offset) { return offset / page_bytes * page_bytes; }
 
-[[gnu::noinline]] void read_each_page(const volatile std::byte* page, const std::byte* end) {
-  for (; page < end; page += page_bytes) {
-    [[maybe_unused]] const std::byte seen = *page;
+void read_byte(const volatile std::byte* at) { [[maybe_unused]] const std::byte seen = *at; }
+
+// A fault maps all of 16 neighboring pages that are in memory. Only the others need to be read too.
+[[gnu::noinline]] void fault_in(std::byte* first, const std::byte* end) {
+  constexpr std::int64_t pages_of_a_fault = 16;
+  std::array<unsigned char, 1024> is_in_memory;
+  for (std::int64_t pages = 0; first < end; first += pages * page_bytes) {
+    pages = std::min<std::int64_t>(divide_up(end - first, page_bytes), is_in_memory.size());
+    for (std::int64_t page = 0; page < pages; page += pages_of_a_fault)
+      read_byte(first + page * page_bytes);
+    read_byte(first + (pages - 1) * page_bytes);
+    const bool is_known = mincore(first, pages * page_bytes, is_in_memory.data()) == 0;
+    for (std::int64_t page = 0; page < pages; ++page) {
+      if (!is_known || (is_in_memory[page] & 1) == 0) read_byte(first + page * page_bytes);
+    }
   }
 }
 
 // A fault maps the neighboring pages too. MADV_POPULATE_READ would then look up each of them again,
 // which costs as much as mapping them. Returns false if a page cannot be read.
-bool touch(const std::byte* first, const std::byte* end) {
+bool touch(std::byte* first, const std::byte* end) {
   sigjmp_buf escape;
   if (sigsetjmp(escape, /*savemask=*/1) != 0) return false;
   on_unreadable_page = &escape;
-  read_each_page(first, end);
+  fault_in(first, end);
   on_unreadable_page = nullptr;
   return true;
 }

@@ -35,6 +35,12 @@ def count_chunks(shape, chunks):
     return math.prod(-(-length // step) for length, step in zip(shape, chunks))
 
 
+def drop_from_page_cache(path):
+    with path.open("rb") as opened:
+        os.fsync(opened.fileno())
+        os.posix_fadvise(opened.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+
+
 def start(jobs, file, *arguments):
     return jobs.start(file.path, *arguments, program=SHARING_JOB)
 
@@ -76,9 +82,7 @@ def test_also_when_blocks_read_their_ghosts(jobs, chunks):
 def test_a_machine_takes_only_its_rows_of_an_uncompressed_chunk(jobs, blocks, how, is_cached):
     file = write(jobs, (1, 1, 400, 300), shape=(2, 3, 400, 300), zlib=False)
     if not is_cached:
-        with file.path.open("rb") as opened:
-            os.fsync(opened.fileno())
-            os.posix_fadvise(opened.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+        drop_from_page_cache(file.path)
     outcome = start(jobs, file, blocks, how, "--machines 4 --processes 2").outcome()
     assert outcome["sum"] == file.weighted.sum()
     assert outcome["input"]["bytes_read"] + outcome["input"]["bytes_mapped"] < 1.1 * file.path.stat().st_size
@@ -163,6 +167,37 @@ def test_the_census_inflates_each_chunk_once(jobs, chunks, options):
     job = jobs.start("census", path, options, layout, "--failure-timeout 60 -o", catalog)
     assert job.outcome()["input"]["chunks_inflated"] == 2 * count_chunks(shape, chunks)
     assert check(catalog, path, "--smooth 30" if "--smooth" in options else "")
+
+
+WIDE_SHAPE, WIDE = (6, 2, 192, 384), (1, 2, 100, 200)
+
+
+def census_on_one_core(jobs, path, options):
+    """With no core to spare, a worker that has a window to itself inflates large chunks on demand."""
+    return jobs.spawn(words("taskset -c", min(os.sched_getaffinity(0)), BLOCKWORK, "census", path, options,
+                            "--blocks 6,1,2,3 --window 1 --failure-timeout 60 --json --dir", jobs.folder / "job",
+                            "-o", jobs.folder / "catalog.csv"), jobs.folder / "job")
+
+
+@pytest.mark.parametrize("layout", ["--processes 1", "--machines 2 --processes 1"])
+def test_chunks_that_are_inflated_on_demand_are_read_and_inflated_once(jobs, layout):
+    path = swirls(WIDE_SHAPE, storage=dict(zlib=True, chunksizes=WIDE)).write(jobs.folder / "ocean.nc")
+    drop_from_page_cache(path)
+    counts = census_on_one_core(jobs, path, layout).outcome()["input"]
+    assert check(jobs.folder / "catalog.csv", path, "")
+    assert counts["chunks_inflated"] == 2 * count_chunks(WIDE_SHAPE, WIDE)
+    assert counts["bytes_read"] < 1.1 * path.stat().st_size + 100_000
+
+
+def test_a_damaged_chunk_that_is_inflated_on_demand_is_one_line(jobs):
+    path = swirls(WIDE_SHAPE, storage=dict(zlib=True, chunksizes=WIDE)).write(jobs.folder / "ocean.nc")
+    with path.open("r+b") as damaged:
+        damaged.seek(path.stat().st_size * 3 // 4)
+        damaged.write(bytes(500))
+    job = census_on_one_core(jobs, path, "--processes 1")
+    reason = job.outcome(exit_status=2)["reason"]
+    assert str(path) in reason and "damaged" in reason and "\n" not in reason
+    job.check_nothing_crashed()
 
 
 def test_the_census_does_not_copy_ahead_what_its_narrow_blocks_can_map(jobs):
