@@ -88,7 +88,7 @@ int main(int argc, char** argv) {
                    });
   job.each([last](Tile& tile) {
     if (last == 0) std::ofstream("stage") << "last";
-    if (last != 0) tile.gains[4] = last;
+    if (last != 0) tile.gains[4] = last + linked_forcing();
   });
   const auto used = job.merge(
       [](Tile& tile) {

@@ -2,6 +2,7 @@
 // of every cell that each block has read.
 //
 //   sharing_job FILE T,Z,Y,X own|ghosts|batches|truncate [SECONDS THAT THE LAST BLOCK SLEEPS FIRST]
+//   sharing_job FILE T,Z,Y,X windows    (by each_window, with two rows of blocks in each)
 
 #include <blockwork/blockwork.hpp>
 #include <blockwork/io/dataset.hpp>
@@ -82,9 +83,12 @@ int main(int argc, char** argv) try {
   const std::string& how = words.at(2);
   const std::chrono::seconds sleep(words.size() > 3 ? std::stoi(words[3]) : 0);
 
-  bw::Job<std::int64_t> job(options, {.cells = u.shape(), .blocks = blocks, .ghost = 1});
+  bw::Grid grid{.cells = u.shape(), .blocks = blocks, .ghost = 1};
+  if (how == "windows") grid.windows = {.blocks = 2};
+  bw::Job<std::int64_t> job(options, grid);
   job.load(
-      [&](const bw::Block& block) {
+      [&](const bw::Block& block) -> std::int64_t {
+        if (grid.windows) return 0;
         if (block.id().value + 1 == block.decomposition().block_count())
           std::this_thread::sleep_for(sleep);
         if (how == "truncate") return view_and_truncate(u, block.bounds(), words[0]);
@@ -93,6 +97,13 @@ int main(int argc, char** argv) try {
                           how == "own" ? block.bounds() : block.ghost_bounds().intersect(u.box()));
       },
       u.rereadable());
+  if (grid.windows) {
+    job.each_window([&] {
+      job.each(
+          [&](std::int64_t& own, const bw::Block& block) { own += read_whole(u, block.bounds()); });
+      job.merge([](std::int64_t own) { return own; }, std::plus());
+    });
+  }
   const auto sum = job.merge([](std::int64_t own) { return own; }, std::plus());
   job.self_contained();
   job.run([&](bw::Result& result) { result.notes["sum"] = result.get(sum); });

@@ -61,6 +61,7 @@ def test_a_death_while_blocks_share_compressed_chunks(jobs, round):
     ocean = swirls((6, 3, 40, 60), storage=dict(zlib=True, chunksizes=(2, 1, 40, 60)))
     path = ocean.write(jobs.folder / "ocean.nc")
     assert check(census(jobs, path, DECOMPOSITION, layout=f"{LAYOUT} --kill m1@{round}"), path, "--smooth 3")
+    assert jobs.latest.outcome()["blocks_moved"] > 0
 
 
 @pytest.mark.parametrize("how", ["", "--commit 7", "--commit 7 --recovery rollback"])
@@ -124,3 +125,4 @@ def test_the_catalog_is_reported_only_once_its_name_is_synced(jobs, ocean):
 def test_a_death_where_blocks_differ_in_their_sea(jobs, storage):
     path = swirls((4, 4, 525, 48), storage=storage).write(jobs.folder / "ocean.nc")
     assert check(census(jobs, path, "--blocks 4,1,3,2", layout="--machines 3 --processes 2 --kill m1@2"), path, "")
+    assert jobs.latest.outcome()["blocks_moved"] > 0

@@ -237,7 +237,23 @@ def test_a_machine_dies_while_its_chunks_are_on_the_disk_or_being_decoded(jobs, 
     job = jobs.start("census", path, options, "--machines 3 --processes 2 --read-cache 1 -o", catalog, fault)
     outcome = job.outcome()
     assert catalog.read_bytes() == expected.read_bytes()
-    assert outcome["recoveries"] >= 1 and outcome["input"]["bytes_spilled"] > 0
+    assert outcome["recoveries"] >= 1 and outcome["blocks_moved"] > 0 and outcome["input"]["bytes_spilled"] > 0
+    job.check_nothing_crashed()
+
+
+@pytest.mark.parametrize("fault", ["", "--kill m0@2", "--freeze m1@7", "--kill m2@16"])
+def test_machines_share_chunks_that_outlast_windows_which_do_not_slide(jobs, fault):
+    """Each chunk lasts for six windows of two rounds, so the last death finds the second layer of chunks."""
+    file = write(jobs, (12, 1, 160, 64), shape=DEEP_SHAPE)
+    job = start(jobs, file, "24,1,3,1 windows --machines 3 --processes 2 --read-cache 1",
+                fault or "--failure-timeout 60")
+    outcome = job.outcome()
+    counts = outcome["input"]
+    assert outcome["sum"] == file.weighted.sum() and counts["bytes_spilled"] > 0 and counts["bytes_fetched"] > 0
+    if fault:
+        assert outcome["recoveries"] >= 1 and outcome["blocks_moved"] > 0
+    else:
+        assert counts["chunks_inflated"] <= file.chunks + counts["fetches_abandoned"]
     job.check_nothing_crashed()
 
 

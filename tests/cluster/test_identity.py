@@ -219,6 +219,18 @@ def test_so_does_a_program_that_a_wrapper_starts_again(jobs, start_node):
     assert used(a) == ["1", "5"]
 
 
+@pytest.mark.known_issue("an-undeclared-file-that-is-edited-during-a-launch-is-not-noticed")
+def test_a_file_behind_the_callbacks_that_changes_while_a_machine_is_away_is_not_mixed_in(jobs, start_node):
+    (jobs.folder / "forcing").write_text("7")
+    a, b = two_nodes(jobs, start_node)
+    b.kill()
+    (jobs.folder / "forcing").write_text("8")
+    b = jobs.resume(b)
+    wait_until(lambda: ONLY_HOLDS in b.stderr or b.process.poll() is not None, lambda: b.stderr)
+    (jobs.folder / "go").touch()
+    assert a.wait() == 2 or used(a) == ["1", "12"]  # the first step has read 7, and the last adds the file to 5
+
+
 def test_a_saved_result_is_refused_although_the_ledger_that_knew_its_launch_is_gone(jobs, start_node):
     a, b = two_nodes(jobs, start_node, "--jobs-dir jobs")
     (jobs.folder / "go").touch()

@@ -24,6 +24,7 @@ class Paced:
         self.status = self.job.wait_for(lambda status: len(status["machines"]) == 4)
         if moment == "middle":
             self.advance_until(lambda status: status["commits"] > 1)
+            assert self.status["state"] != "done"
         elif moment == "end":  # the result has been computed, and is being saved
             self.shim.slow_syncs(FOR_EVER, "/pack")
             self.shim.allow(FOR_EVER)

@@ -32,16 +32,18 @@ class Uploading(Writing):
     def in_output(self):
         return [url for url in self.s3.list() if "-staged/" not in url]
 
-    def leftovers(self, after_faults=False):
-        """After a fault, the record of an unsettled store must stay, since this server ignores conditions."""
-        hidden = [url for url in self.s3.list() if ".blockwork-" in url and not (after_faults and "-unsettled/" in url)]
-        return hidden + self.s3.open_uploads()
+    def markers(self):
+        """A writer leaves one for each Zarr store in which a copy had no answer, as this server ignores conditions."""
+        return [url for url in self.s3.list() if "-unsettled/" in url]
+
+    def leftovers(self):
+        return [url for url in self.s3.list() if ".blockwork-" in url] + self.s3.open_uploads()
 
 
-def run(jobs, load, *options, after_faults=False):
+def run(jobs, load, *options):
     job = jobs.start(*load.arguments, *options, program=OUTPUT_JOB)
     assert load.check(job.outcome(), jobs.folder)
-    assert load.leftovers(after_faults) == []
+    assert load.leftovers() == []
     return job
 
 
@@ -57,9 +59,13 @@ def test_an_earlier_output_is_replaced_by_a_smaller_one(jobs, s3, table, field):
 @pytest.mark.parametrize("table, field", FORMATS)
 def test_failing_requests_and_a_death_cost_only_time(jobs, s3, table, field):
     s3.faults(slow_down=0.05, reset=0.05, lose_reply=0.05, truncate=0.05)
-    job = run(jobs, Uploading(s3, table, field, **LARGE, flaw="dice"), LAYOUT, "--commit 3 --kill m1@9",
-              after_faults=True)
+    load = Uploading(s3, table, field, **LARGE, flaw="dice")
+    job = jobs.start(*load.arguments, LAYOUT, "--commit 3 --kill m1@9", program=OUTPUT_JOB)
+    assert load.check(job.outcome(), jobs.folder) and load.leftovers() == (markers := load.markers())
     assert job.outcome()["recoveries"] >= 1 and s3.counts()["lose_reply"] > 0
+    # Chance decides which stores lose the answer to a copy, but only one writer copies.
+    marked = {url.partition("-unsettled/")[0] for url in markers}
+    assert len(markers) == len(marked) <= sum(name.endswith(".zarr") for name in load.names)
 
 
 def test_a_csv_is_sent_once_by_the_blocks_and_joined_by_the_store(jobs, s3):
@@ -146,7 +152,9 @@ def test_a_store_cannot_be_opened_until_it_is_whole_and_a_resume_completes_it(jo
     listed = s3.list("s3://bucket/out/field.zarr/")
     assert not any(url.endswith("zarr.json") for url in listed) or len(listed) > 2 * 20 * 12
     s3.faults(latency_ms=0)
-    assert load.check(jobs.resume(job).outcome(), jobs.folder) and load.leftovers(after_faults=True) == []
+    of_dead_writer = load.markers()
+    assert len(of_dead_writer) == 1 or not of_dead_writer and len(listed) > 2 * 20 * 12
+    assert load.check(jobs.resume(job).outcome(), jobs.folder) and load.leftovers() == of_dead_writer
 
 
 @pytest.mark.parametrize("has_begun", ["table.csv", "field.zarr/cell/c"])
@@ -162,7 +170,7 @@ def test_a_writer_that_stalls_as_it_publishes_changes_nothing(jobs, start_node, 
     outcomes = [node.outcome() for node in nodes if node is not writer]
     send_signal([writer.process.pid], signal.SIGCONT)
     outcomes.append(writer.outcome())
-    assert any([load.check(outcome, jobs.folder) for outcome in outcomes]) and load.leftovers(after_faults=True) == []
+    assert any([load.check(outcome, jobs.folder) for outcome in outcomes]) and load.leftovers() == []
 
 
 def test_a_store_that_is_slow_to_join_the_parts_does_not_cost_the_writer_its_role(jobs, s3, start_node):

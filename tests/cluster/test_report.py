@@ -100,7 +100,7 @@ def seconds_by_step(seen):
 
 def test_the_time_of_the_steps_adds_up_to_that_of_the_job_through_a_death(jobs, look):
     job = jobs.start("census --synthetic 24,4,600,900 -o c.csv --machines 3 --processes 2 --freeze m1@9")
-    job.outcome()
+    assert job.outcome()["recoveries"] >= 1
     seen = look(job.dir)
     *steps, (_, total) = seconds_by_step(seen)
     rounding = 0.01 * len(steps)

@@ -113,7 +113,8 @@ def test_a_lazy_expression_of_sliced_files(label, tmp_path, name):
     assert table.track.nunique() < len(table)
 
 
-@pytest.mark.parametrize("track, rounds", [(None, range(1, 7)), ("time", range(1, 13, 2))], ids=["tree", "tracks"])
+@pytest.mark.parametrize("track, rounds", [(None, range(1, 7)), ("time", range(1, 13, 2)), ("lat", range(1, 13, 2))],
+                         ids=["tree", "tracks", "tracks that do not slide"])
 def test_a_death_changes_no_bit(tmp_path, track, rounds):
     field = blobs((24, 30, 40))
     how = dict(above=0.3, periodic="lon", connectivity=2, track=track)

@@ -220,5 +220,5 @@ def test_map_overlap_slides_along_a_long_record_through_a_death(tmp_path, monkey
     result = bw.map_overlap(lambda cells: cells - np.roll(cells, 1, 0), field, depth={"time": 1},
                             blocks={"time": 100, "lon": 4}, output=tmp_path / "change.zarr",
                             machines=3, processes=1, kill=["m1@3"], dir=tmp_path / "job")
-    assert hints
+    assert hints and not (tmp_path / "job/m1").exists() and (tmp_path / "job/m0").exists()
     np.testing.assert_array_equal(result, field - field.shift(time=1))
