@@ -58,6 +58,7 @@ void Keeper::on_record(const Record& record) {
   if (before.view->epoch != record.view->epoch) open_.merge(accepted_);
   for (Works* works : {&open_, &accepted_})
     works->erase(works->begin(), works->lower_bound(committed_windows(record)));
+  if (self_) runner_.tidy();  // so that no worker runs a dropped task in the new epoch
 }
 
 void Keeper::on_deal(std::shared_ptr<const Deal> deal) {
