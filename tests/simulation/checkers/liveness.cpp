@@ -46,7 +46,22 @@ class Liveness : public Checker {
     return truth_.scenario.job.lingers ? 10 * RealMischief::linger_time : 30s;
   }
 
+  // Windows that slide do not wait for the output's replicas, so one commit may need all their
+  // pieces. In the seeds that let a replica fetch only one at a time, it is an advance when a slow
+  // disk stores something for the first time.
+  void notice_new_pieces() {
+    if (!truth_.job.plan.slide || world_.settings.output_window_bytes > 1) return;
+    for (const Machine& machine : world_.machines) {
+      if (machine.disk.slow == 0) continue;
+      for (const auto& [hash, blob] : machine.disk.contents()) {
+        if (!Disk::is_probe(blob.bytes) && on_slow_disks_.emplace(machine.index, hash).second)
+          advanced_at_ = world_.now();
+      }
+    }
+  }
+
   void on_second() override {
+    notice_new_pieces();
     std::optional<Time> calm = truth_.person.calm_since();
     if (!calm) return;
     calm = std::max(*calm, searched_at_);
@@ -95,6 +110,7 @@ class Liveness : public Checker {
   }
 
   std::set<std::pair<NodeInstanceId, NodeInstanceId>> searches_;
+  std::set<std::pair<std::size_t, Hash>> on_slow_disks_;
   Time searched_at_{};
   Round committed_{};
   Round furthest_{};

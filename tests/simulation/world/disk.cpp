@@ -4,11 +4,8 @@
 #include "world/world.hpp"
 
 namespace bw::sim {
-namespace {
 
-bool is_probe(const Bytes& blob) { return blob.size() >= 4096 && blob.size() <= 4096 + 8; }
-
-}  // namespace
+bool Disk::is_probe(const Bytes& blob) { return blob.size() >= 4096 && blob.size() <= 4096 + 8; }
 
 // Operations that a dead node had asked for never happen.
 void Disk::enqueue(Action operation) {

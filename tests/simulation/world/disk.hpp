@@ -51,6 +51,7 @@ class Disk : public Store {
   const std::optional<SaveMark>& mark() const { return mark_; }       // the durable one
   std::optional<Time> last_refusal() const { return last_refusal_; }  // of a write or a sync
   std::optional<Time> wiped_before(Time time) const;                  // the last such wipe
+  static bool is_probe(const Bytes& blob);
   bool readable(Hash hash) const;
   // Whether the blob is intact, synced and not discarded.
   bool keeps(Hash hash) const;
