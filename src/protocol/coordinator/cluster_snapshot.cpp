@@ -28,7 +28,7 @@ ClusterSnapshot::ClusterSnapshot(const NodeContext& context, const Record& recor
 
 const Heartbeat* ClusterSnapshot::current_heartbeat(const Member& member) const {
   const std::optional<Heartbeat>& heartbeat = detector.of(member).heartbeat;
-  const bool is_current = member.alive && heartbeat &&
+  const bool is_current = member.alive && heartbeat && !view.awaits_word() &&
                           heartbeat->incarnation == member.worker_group.incarnation &&
                           heartbeat->progress.generation == record.generation;
   return is_current ? &*heartbeat : nullptr;
@@ -67,6 +67,12 @@ std::size_t ClusterSnapshot::replicas_needed(std::size_t targets) const {
 bool ClusterSnapshot::is_about_to_stop() const {
   return is_any_present(
       [&](const Heartbeat& one) { return one.save_soon && one.version == record.version; });
+}
+
+bool ClusterSnapshot::seems_dead(const PeerState& peer) const {
+  return peer.suspected_since && now - std::max(peer.heard_at, *peer.suspected_since) >
+                                     detector.worst_congestion().scaled_for_congestion(
+                                         settings.timeouts.before_dealing_again());
 }
 
 bool ClusterSnapshot::is_commit_at_risk() const {
