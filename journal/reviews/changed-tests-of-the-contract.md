@@ -24,9 +24,9 @@ No lost scenario turned out to be a wrong answer. Six replacements were weaker t
 | 94 tests of `test_resuming.py` became tables | The routes of a change all have a row. **The control was lost, and is restored** for the fingerprint's rows: the change is undone, and the job must resume with the old answer. Otherwise a fingerprint that never repeats would pass. In the other rows a refusal must now be the gate's or the fingerprint's |
 | The tests of the watchers' own workings are deleted | Sound. Their subjects are gone, and `test_import.py` checks that |
 | The tests that moved out of `test_resuming_scripts.py` | As strict, by a comparison of their syntax trees. An edited output and restored input now end the job sooner. An unpacked backup gets the gate's refusal, with the same remedies |
-| `test_identity.py` | As strict for each captured value, and it now checks the answers. An undeclared file that is edited while the first launch runs is seen by nobody. That demand was withdrawn |
+| `test_identity.py` | As strict for each captured value, and it now checks the answers. An undeclared file that is edited while the first launch runs is seen by nobody. That demand was withdrawn, and its scenario is now [an expected failure](../bugs/an-undeclared-file-that-is-edited-during-a-launch-is-not-noticed.md) |
 | `test_fingerprint.py`, `test_faults.py`, `test_sharing.py` | As strict. Generators that the digest cannot see into are listed exactly, and keep the job open. The refusals are now made against `--unchanged` |
-| `test_several_jobs.py`, under Slurm | As strict. There are four changes for three, and a requeue must give the new answer. **But the case "one node is absent" failed once, and is open.** No answer was given, but neither was the refusal shown. For a finished job, `blockwork slurm` waits only for the machines that end the program, and the absent node seems to have been that one |
+| `test_several_jobs.py`, under Slurm | As strict. There are four changes for three, and a requeue must give the new answer. The case "one node is absent" failed once. No answer was given, but neither was the refusal shown. That was fixed in 51ed0c2d: `step_that_ends_it` now prefers a holder's refusal to another step's bare failure |
 | `test_s3_ledger.py`, `test_operator.py`, `test_gather.py` | As strict. They wait for the effect in place of a file that is gone |
 
 ## Input

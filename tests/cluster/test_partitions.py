@@ -86,9 +86,10 @@ def test_a_coordinator_is_partitioned_from_both_holders_whom_another_machine_rea
     holders = cluster.holders(usual=machines[1 - machines.index(first) % 2::2])  # copies go halfway round the members
     cluster.network.partition([first.host], [holder.host for holder in holders])
     coordinator = cluster.finish()["coordinator"]
-    # The other machine may copy a census's rows from their holders before the job has had to pause.
-    if not (isinstance(load, Census) and cluster.events("repair")):
-        assert coordinator != first.name and cluster.events("pause")
+    if cluster.events("pause"):
+        assert coordinator != first.name
+    else:  # The other machine has copied a census's rows from their holders before the job had to pause.
+        assert isinstance(load, Census) and cluster.events("repair")
 
 
 def test_a_healed_machine_comes_back(cluster, load):
