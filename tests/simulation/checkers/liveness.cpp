@@ -27,15 +27,7 @@ class Liveness : public Checker {
                            4 * blocks * disk_latency;
     return time_for_timeouts() + 2 * (truth_.scenario.job_time * workers + round * rounds) +
            (truth_.scenario.job.lingers ? 3 * RealMischief::linger_time : 0s) +
-           time_to_notice_a_hang() + 4 * pieces_of_windows() * disk_latency;
-  }
-
-  // Windows that slide do not wait for the output's replicas, so one commit may need all their
-  // pieces.
-  std::size_t pieces_of_windows() const {
-    std::size_t pieces = 0;
-    for (const Phase& phase : truth_.history) pieces += phase.emitted.size();
-    return truth_.job.plan.slide ? pieces : 0;
+           time_to_notice_a_hang();
   }
 
   // No wait of the protocol grows faster than the failure timeout, so neither does this minute. A
@@ -54,7 +46,22 @@ class Liveness : public Checker {
     return truth_.scenario.job.lingers ? 10 * RealMischief::linger_time : 30s;
   }
 
+  // Windows that slide do not wait for the output's replicas, so one commit may need all their
+  // pieces. In the seeds that let a replica fetch only one at a time, it is an advance when a slow
+  // disk stores something for the first time.
+  void notice_new_pieces() {
+    if (!truth_.job.plan.slide || world_.settings.output_window_bytes > 1) return;
+    for (const Machine& machine : world_.machines) {
+      if (machine.disk.slow == 0) continue;
+      for (const auto& [hash, blob] : machine.disk.contents()) {
+        if (!Disk::is_probe(blob.bytes) && on_slow_disks_.emplace(machine.index, hash).second)
+          advanced_at_ = world_.now();
+      }
+    }
+  }
+
   void on_second() override {
+    notice_new_pieces();
     std::optional<Time> calm = truth_.person.calm_since();
     if (!calm) return;
     calm = std::max(*calm, searched_at_);
@@ -87,8 +94,13 @@ class Liveness : public Checker {
   }
 
   // After the end the result's holders fetch the stripes, in some seeds only one piece at a time.
+  // That is no excuse for a node that has yet to learn of the end.
   void on_event(std::string_view event, Machine* /*machine*/) override {
-    if (event == "writer:took-after-the-end") advanced_at_ = world_.now();
+    const auto waits = [](Machine& machine) {
+      return machine.up() && !machine.node()->has_ended();
+    };
+    if (event == "writer:took-after-the-end" && std::ranges::none_of(world_.machines, waits))
+      advanced_at_ = world_.now();
   }
 
   void on_call(const WorkerProcess& /*worker*/, const Call& call) override {
@@ -98,6 +110,7 @@ class Liveness : public Checker {
   }
 
   std::set<std::pair<NodeInstanceId, NodeInstanceId>> searches_;
+  std::set<std::pair<std::size_t, Hash>> on_slow_disks_;
   Time searched_at_{};
   Round committed_{};
   Round furthest_{};
