@@ -48,6 +48,12 @@ Placement TeamMember::place_on(const std::vector<WorkerId>& team) {
     // Keeping groups together must not leave a machine of the team without blocks.
     if (hints.group * machines.size() > env_.order.size()) hints.group = 0;
     known->second = place(env_.order.size(), hints, machines, Epoch(), exchanges);
+    // Nor must weights, or the window would be lost with a machine that has done none of it.
+    std::set<MachineId> with_blocks;
+    for (const Placement::Range& range : known->second.ranges)
+      with_blocks.insert(range.worker.machine);
+    if (with_blocks.size() < machines.size())
+      known->second = place(env_.order.size(), {}, machines, Epoch(), exchanges);
   }
   Placement placement = known->second;
   for (Placement::Range& range : placement.ranges)

@@ -422,6 +422,10 @@ TEST(Story, TheResultDoesNotWaitForAPausedMachineWithAFullDisk) {
   EXPECT_FALSE(run_seed(75750002237, /*tracing=*/false).violation.has_value());
 }
 
+TEST(Story, AWindowIsNotLostWithAMachineThatHadNoBlockOfIt) {
+  EXPECT_FALSE(run_seed(75000012473, /*tracing=*/false).violation.has_value());
+}
+
 TEST(Story, AFailingCallbackIsNotTriedInAnotherLaunch) {
   EXPECT_FALSE(run_seed(85000023356, /*tracing=*/false).violation.has_value());
 }
