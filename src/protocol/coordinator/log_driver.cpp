@@ -37,6 +37,16 @@ void choose_best(const LogDriver::Choice& choice, std::size_t wanted, const auto
   }
 }
 
+// The successor of a replica that seems dead begins at once, while there is a holder to fetch from.
+bool needs_successor(const LogDriver::Choice& choice, LogId log,
+                     const std::vector<MachineId>& chosen) {
+  const auto& commit = choice.cluster.record.commit;
+  return commit && commit->log(log).manifest != Hash() &&
+         std::ranges::any_of(chosen, [&](MachineId one) {
+           return choice.cluster.seems_dead(*choice.replicas.peer(one));
+         });
+}
+
 }  // namespace
 
 std::vector<MachineId> LogDriver::choose_replicas(const Choice& choice) const {
@@ -85,11 +95,7 @@ std::vector<MachineId> LogDriver::choose_for_main_log(const Choice& choice) cons
         machine == standby, (place + stride - 1) % stride, place);
   };
   choose_best(choice, wanted, drawbacks, chosen);
-  // The successor of one that seems dead begins at once, while there is a holder to fetch from.
-  if (head != Hash() && std::ranges::any_of(chosen, [&](MachineId one) {
-        return cluster.seems_dead(*replicas.peer(one));
-      }))
-    choose_best(choice, wanted + 1, drawbacks, chosen);
+  if (needs_successor(choice, log_, chosen)) choose_best(choice, wanted + 1, drawbacks, chosen);
   return chosen;
 }
 
@@ -109,10 +115,11 @@ std::vector<MachineId> LogDriver::choose_for_stripe(const Choice& choice) const 
   };
   // This spares a large job from weighing all machines for each stripe in each decision.
   for (const MachineId machine : replicas_) {
-    if (replicas.peer(machine) != nullptr && std::ranges::count(flaws(machine), true) == 0)
+    if (chosen.size() < 2 && replicas.peer(machine) != nullptr &&
+        std::ranges::count(flaws(machine), true) == 0)
       chosen.push_back(machine);
   }
-  if (chosen.size() == 2) return chosen;
+  if (chosen.size() == 2 && !needs_successor(choice, log_, chosen)) return chosen;
   chosen.clear();
 
   const Hash head = record.commit ? record.commit->log(log_).manifest : Hash();
@@ -129,6 +136,7 @@ std::vector<MachineId> LogDriver::choose_for_stripe(const Choice& choice) const 
         (machine.value + count - ideal % count) % count);
   };
   choose_best(choice, 2, drawbacks, chosen);
+  if (needs_successor(choice, log_, chosen)) choose_best(choice, 3, drawbacks, chosen);
   return chosen;
 }
 

@@ -426,6 +426,11 @@ TEST(Story, AWindowIsNotLostWithAMachineThatHadNoBlockOfIt) {
   EXPECT_FALSE(run_seed(75000012473, /*tracing=*/false).violation.has_value());
 }
 
+TEST(Story, AnOutputIsReplicatedAgainBeforeItsDeadHolderIsEvicted) {
+  for (const std::uint64_t seed : {65000201677, 75000014937})
+    EXPECT_FALSE(run_seed(seed, /*tracing=*/false).violation.has_value()) << seed;
+}
+
 TEST(Story, AFailingCallbackIsNotTriedInAnotherLaunch) {
   EXPECT_FALSE(run_seed(85000023356, /*tracing=*/false).violation.has_value());
 }
