@@ -91,3 +91,7 @@ The coordinator cannot tell the two cases apart without computing the result aga
   old and new name with the files in which it was replaced.
 - **That renaming a fault is harmless.** The simulator recognized deaths by the suffix `-death`. Without it every seed still passed, but the
   checker of recoveries no longer held a death to its limits. Only the changed digest showed it.
+
+## A pause that flickered
+In seed 95937701752 the last holder of a shard kept restarting behind a one-way partition. It was heard for half a second after each restart, which ended the pause, so the operator never saw one that lasted.
+If a shard's only holders are not members, a pause now ends only once the restore has succeeded or an epoch begins. So status may say "paused" while such a restore is really under way.

@@ -68,6 +68,17 @@ BlockRanges find_missing(const ClusterSnapshot& cluster, const ReplicaMap& repli
   return blocks.empty() ? everything : blocks;
 }
 
+// A holder that is not admitted may be out of reach, and be heard only briefly after each restart.
+bool restores_from_non_member(const ClusterSnapshot& cluster) {
+  const auto is_member = [&](MachineId one) { return cluster.view.member(one).alive; };
+  return cluster.is_any_present([&](const Heartbeat& heartbeat) {
+    return std::ranges::any_of(heartbeat.needs, [&](Hash shard) {
+      const std::vector<MachineId>& holders = cluster.replicas.holders(shard);
+      return !holders.empty() && std::ranges::none_of(holders, is_member);
+    });
+  });
+}
+
 // The loss of such a machine counts as a recovery even if its roles had kept it without blocks.
 bool evicts_a_sound_machine(const ClusterSnapshot& cluster, const EpochChange& change) {
   for (std::size_t i = 0; i < change.evicted.size(); ++i) {
@@ -140,6 +151,8 @@ std::optional<Record> RecoveryPlanner::plan(const ClusterSnapshot& cluster, Epoc
     pause(cluster, missing);
     return std::nullopt;
   }
+  // The restore goes on, but a pause ends only once it has succeeded.
+  if (!change.is_needed() && restores_from_non_member(cluster)) return std::nullopt;
   if (!std::exchange(missing_, {}).empty()) host_.note(Event::unpause, "every block has a replica");
   if (!change.is_needed() || change.view.count_alive() == 0) return std::nullopt;
   return begin_epoch(cluster, std::move(change), replicas, burdens);

@@ -431,6 +431,10 @@ TEST(Story, AnOutputIsReplicatedAgainBeforeItsDeadHolderIsEvicted) {
     EXPECT_FALSE(run_seed(seed, /*tracing=*/false).violation.has_value()) << seed;
 }
 
+TEST(Story, AHolderThatRestartsOutOfReachDoesNotEndAPause) {
+  EXPECT_FALSE(run_seed(95937701752, /*tracing=*/false).violation.has_value());
+}
+
 TEST(Story, AFailingCallbackIsNotTriedInAnotherLaunch) {
   EXPECT_FALSE(run_seed(85000023356, /*tracing=*/false).violation.has_value());
 }
