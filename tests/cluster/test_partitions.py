@@ -8,6 +8,7 @@ from cluster import Cluster, alive
 from harness import send_signal, wait_until
 from loads import Census
 from outputs import Writing
+from shim import FOR_EVER
 
 either_victim = pytest.mark.parametrize("victim", [Cluster.coordinator, Cluster.follower])
 # A firewall may let probes through and nothing else. Their answers must not keep a machine in the job.
@@ -90,6 +91,19 @@ def test_a_coordinator_is_partitioned_from_both_holders_whom_another_machine_rea
         assert coordinator != first.name
     else:  # The other machine has copied a census's rows from their holders before the job had to pause.
         assert isinstance(load, Census) and cluster.events("repair")
+
+
+@pytest.mark.parametrize("load", ["census"], indirect=True)
+def test_a_coordinator_is_partitioned_from_both_holders_of_rows_that_nobody_can_copy(cluster, load):
+    cluster.build(load, machines=4).start().wait_for_commit()
+    first, holders = cluster.coordinator(), cluster.holders(usual=[])
+    other, = set(cluster) - {first, *holders}
+    other.shim.slow_syncs(FOR_EVER, "/pack")
+    cluster.network.partition([first.host], [holder.host for holder in holders])
+    wait_until(lambda: cluster.events("pause"), "the pause")
+    cluster.wait_for(lambda status: status["coordinator"] != first.name)
+    other.shim.slow_syncs(0)
+    assert cluster.finish()["coordinator"] != first.name
 
 
 def test_a_healed_machine_comes_back(cluster, load):
