@@ -24,7 +24,7 @@ No weakened test hid a wrong answer. One limit had been lengthened after seeds f
 | `jobs/`, `world/`, `publishing/model_output.cpp`, `stories/replica_manager_test.cpp` | As strict. They have additions and renames |
 | `stories/scale_test.cpp` | Stricter. Two machines may have many peers, where five could |
 
-About 37,000 seeds that slide were run, and three more of them failed for reasons that were not yet known:
+About 36,000 seeds that slide were run, and three more of them failed for reasons that were not yet known:
 
 - In 75000017366 a worker heard of a rollback before it heard that its task was cancelled, and finished a dropped window. The node now cancels first.
 - In 75000014937 the committed rows still have one live replica 11 s after a holder's eviction. The new replica is fetching them, three pieces in each round trip, which is all that this seed's setting allows. **This is open.**
@@ -57,7 +57,7 @@ About 37,000 seeds that slide were run, and three more of them failed for reason
 | `soak/promises/recorder.py` | Weaker only for stripes, where all machines are asked again together, as the amended promise 79 says |
 | `soak/promises/analyses.py`, `campaign.py`, `soak/launches.py`, `simulation.sh` | Stricter. There are three more workloads in the cycle, so an old seed may name another trial |
 | `unit/census_test.cpp` | Sound. The tests of weights and of windows that grow with the fleet have no subject left. Memory is compared from 16 snapshots, not from 8 |
-| The other files of `unit/` | As strict. They follow new interfaces, or gain cases |
+| The other files of `unit/`, and `fuzz/` | As strict. They follow new interfaces, or gain cases |
 
 ## Owed from the last reading
 
