@@ -4,7 +4,7 @@ By an independent check that wrote none of the changes. The verdicts are a model
 Where a verdict says that something was seen, the test was run. Nothing under `tests/soak`, `tests/audit` or `tests/unit` was run for this reading.
 
 No weakened test hid a wrong answer. One limit had been lengthened after seeds failed, and is as it was again. One bug in the protocol was fixed.
-**One weakening stands:** a census whose windows divide its chunks no longer inflates each chunk once in the job. **Two seeds still fail**, outside the ranges of `make test`.
+**One weakening stands:** a census whose windows divide its chunks no longer inflates each chunk once in the job. **Two seeds' failures are open**, outside the ranges of `make test`.
 
 ## The simulator
 
@@ -27,7 +27,7 @@ No weakened test hid a wrong answer. One limit had been lengthened after seeds f
 About 36,000 seeds that slide were run, and three more of them failed for reasons that were not yet known:
 
 - In 75000017366 a worker heard of a rollback before it heard that its task was cancelled, and finished a dropped window. The node now cancels first.
-- In 75000014937 the committed rows still have one live replica 11 s after a holder's eviction. The new replica is fetching them, three pieces in each round trip, which is all that this seed's setting allows. **This is open.**
+- In 75000014937 the committed rows still have one live replica 11 s after a holder's eviction. The new replica is fetching them, three pieces in each round trip, which is all that this seed's setting allows. The seed passes since later changes to the protocol, but none was meant for it, so **this is open.**
 - In 75000012473 a member of a team, which has none of its blocks, loses a worker, and the finished window is computed again. That costs only time. **This is open.**
 
 ## Real processes
