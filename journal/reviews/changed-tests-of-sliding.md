@@ -3,8 +3,8 @@
 By an independent check that wrote none of the changes. The verdicts are a model's. Every file under `tests/` that lost or changed a line was read beside its original, but for `world/describe.cpp`, which only prints traces.
 Where a verdict says that something was seen, the test was run. Nothing under `tests/soak`, `tests/audit` or `tests/unit` was run for this reading.
 
-No weakened test hid a wrong answer. One limit had been lengthened after seeds failed, and is as it was again. One bug in the protocol was fixed.
-**One weakening stands:** a census whose windows divide its chunks no longer inflates each chunk once in the job. **Two seeds' failures are open**, outside the ranges of `make test`.
+No weakened test hid a wrong answer. One limit had been lengthened after seeds failed, and is as it was again. Three seeds outside the ranges of `make test` led to fixes in the protocol.
+**One weakening stands:** a census whose windows divide its chunks no longer inflates each chunk once in the job.
 
 ## The simulator
 
@@ -22,13 +22,14 @@ No weakened test hid a wrong answer. One limit had been lengthened after seeds f
 | `checkers/outcomes.cpp` | Sound. A callback cannot be tried on a machine that may run none |
 | `planted/`, `CMakeLists.txt`, `scenario.*` | As strict. Every old bug keeps its meaning and its checker, and no range of seeds has changed |
 | `jobs/`, `world/`, `publishing/model_output.cpp`, `stories/replica_manager_test.cpp` | As strict. They have additions and renames |
+| `stories/sliding_test.cpp`, replicas that die in turn | The deaths had been put off from 100 to 300 ms, with slower disks. Both timings now run, and pass |
 | `stories/scale_test.cpp` | Stricter. Two machines may have many peers, where five could |
 
 About 36,000 seeds that slide were run, and three more of them failed for reasons that were not yet known:
 
 - In 75000017366 a worker heard of a rollback before it heard that its task was cancelled, and finished a dropped window. The node now cancels first.
-- In 75000014937 the committed rows still have one live replica 11 s after a holder's eviction. The new replica is fetching them, three pieces in each round trip, which is all that this seed's setting allows. The seed passes since later changes to the protocol, but none was meant for it, so **this is open.**
-- In 75000012473 a member of a team, which has none of its blocks, loses a worker, and the finished window is computed again. That costs only time. **This is open.**
+- In 75000014937 the committed rows still have one live replica 11 s after a holder's eviction. The new replica is fetching them, three pieces in each round trip, which is all that this seed's setting allows. The next replica now begins when a holder seems dead. The seed already passed before 9be870e8, so it does not test that commit.
+- In 75000012473 a member of a team, which has none of its blocks, loses a worker, and the finished window is computed again. Every machine of a team now has some blocks.
 
 ## Real processes
 

@@ -107,17 +107,20 @@ TEST(Sliding, DeathsWithReplacementsCostLessThanAQuarter) {
 
 // Each death strikes the writer, which has had the output for longest, soon after it got that role.
 TEST(Sliding, TheOutputOutlivesTheDeathsOfItsReplicasInTurn) {
-  Scenario scenario = long_record(12, 600, 200ms);
-  scenario.hardware.disk_latency = 20ms;
-  scenario.faults.assign(3, {.kind = "fail-silent",
-                             .wait = 1h,
-                             .trigger = "output-writer",
-                             .delay = 300ms,
-                             .aim = Aim::actor});
-  scenario.faults.front().delay = 5s;
-  Story story(scenario);
-  EXPECT_EQ(story.result.events["fault:fail-silent"], 3);
-  EXPECT_FALSE(story.result.events.contains("pause"));
+  for (const bool has_slow_disks : {false, true}) {
+    SCOPED_TRACE(has_slow_disks);
+    Scenario scenario = long_record(12, 600, 200ms);
+    if (has_slow_disks) scenario.hardware.disk_latency = 20ms;
+    scenario.faults.assign(3, {.kind = "fail-silent",
+                               .wait = 1h,
+                               .trigger = "output-writer",
+                               .delay = has_slow_disks ? 300ms : 100ms,
+                               .aim = Aim::actor});
+    scenario.faults.front().delay = 5s;
+    Story story(scenario);
+    EXPECT_EQ(story.result.events["fault:fail-silent"], 3);
+    EXPECT_FALSE(story.result.events.contains("pause"));
+  }
 }
 
 TEST(Sliding, TheAcceptedWindowsOfASilentMachineAreBegunAgainBeforeItsEviction) {
