@@ -31,9 +31,9 @@ struct Vortex {
 // A few rows to paint, and how their summed vortices become velocities.
 struct PaintedRows {
   static constexpr int most = 8;
-  static constexpr std::int64_t column_unit = Ground::square_columns;
+  static std::int64_t column_unit();
 
-  Rect rect;  // Its first column is a multiple of `column_unit` past the block's.
+  Rect rect;  // Its first column is a multiple of column_unit() past the block's.
   std::array<Components<float*>, most> out;  // A vector past the end is read and written back.
   std::array<float, most> flow;              // added to u
   std::array<float, most> u_scale;
@@ -51,19 +51,20 @@ class VortexCanvas {
     float x;
     float spin;
     float inverse_square;  // of its radius
-    bool spills;  // Rounding would give it a speed in a column just outside its range, which is
-                  // rare.
+    float outer_square;    // a little more than the square of its radius
+    bool spills;           // Rounding would give it a speed just outside its ranges, which is rare.
   };
 
   // A disc's part in some PaintedRows.
-  struct Stroke {
+  struct alignas(16) Stroke {
     std::array<float, PaintedRows::most> dy;
-    std::array<float, PaintedRows::most> dy_squared;  // infinite in the rows that it misses
+    std::array<float, PaintedRows::most> dy_squared;  // If the disc spills, infinite outside it.
     Disc disc;
     // These three count from the first column that the strokes are made for.
     float column;
     float first_column;
     float end_column;
+    std::array<std::byte, 16> padding;  // to a power of two
   };
 
   // The rows or the columns of the block that each of some discs reaches, and then `lanes` more.
@@ -76,23 +77,23 @@ class VortexCanvas {
 
   static constexpr int most_tiles = 64;  // side by side, for one list of strokes
 
-  // A bit for each stroke that reaches some cells.
-  struct StrokeBits {
-    std::array<std::uint64_t, 2> halves;                // the southern and the northern rows
-    std::array<std::uint64_t, most_tiles + 1> columns;  // those of each tile, from west to east
-  };
+  // For each tile from west to east, a bit for each stroke that may reach it.
+  using StrokeBits = std::array<std::uint64_t, most_tiles + 1>;
 
   // What the kernel works on.
   struct Level {
     Scratch<Disc> discs;
     Ranges rows;
     Ranges columns;
+    // For each `lanes` discs: the first row that they or later ones reach, and the end of the rows
+    // that they or earlier ones reach.
+    Ranges files;
     Scratch<std::int32_t> picked;
     Scratch<Stroke> strokes;
-    Scratch<StrokeBits> stroke_bits;  // for each 64 strokes
+    Scratch<StrokeBits> stroke_bits;  // for each 64 strokes, and in those for each row of tiles
   };
 
-  // Both must outlive this. No vortex may lie over `reach` south of an earlier one.
+  // Both must outlive this. It is quickest if the vortices are nearly in order from south to north.
   VortexCanvas(const Ground& ground, std::span<const Vortex> vortices)
       : ground_(ground), vortices_(vortices) {}
 
@@ -106,6 +107,9 @@ class VortexCanvas {
   const Ground& ground_;
   std::span<const Vortex> vortices_;
   Level level_;
+  // Of `files`, those that could reach the rows painted last.
+  std::size_t first_file_ = 0;
+  std::size_t end_file_ = 0;
 };
 
 }  // namespace census
