@@ -33,7 +33,7 @@ The changelog changes some results of the release on purpose. Where a trial diff
 
 | trials | number | outcome |
 | --- | --- | --- |
-| \* One of 72 files differs in one of 59 ways: length, date, calendar, epoch, packing, fill, range, units, mask, grid, order of axes, chunks or type. Four kinds of record, on a disk, and samples of them in S3 and over HTTP | 275 | 255 gave the release's bytes or its refusal, 17 those of the build before, and 3 met the false refusal. All agree on 24a5af6f |
+| \* One of 72 files differs in one of 56 ways: length, date, calendar, epoch, packing, fill, range, units, mask, grid, order of axes, chunks or type. Four kinds of record, on a disk, and samples of them in S3 and over HTTP | 275 | 255 gave the release's bytes or its refusal, 17 those of the build before, and 3 met the false refusal. All agree on 24a5af6f |
 | Random records with several snapshots in a file, gaps, epochs, u and v apart, labels, and deaths | 70 | The same catalogs, labels and refusals as the build before |
 | \* A file of 200 is rewritten, with or without its old time, replaced or given a chmod, at a random moment. On a disk and in a faulty S3, on one host and on three nodes, with deaths and resumes, to all four formats, over an earlier output | 140, and 30 on 24a5af6f | Each gave the release's catalog of the files as they then were, or status 2 with the earlier output kept |
 | A catalog of 18 MB as CSV, in all formats, replaces an earlier output in a folder or a faulty bucket. That was the release's, but for Parquet. A machine is to die, then all are killed, and the job is resumed | 48, of which 33 were killed before their end | The earlier output or the whole new one, and the right one after the resume |
