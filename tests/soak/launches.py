@@ -32,9 +32,10 @@ KINDS = list(itertools.product(["c++", "python"], ["dir", "etcd", "s3"], ["plain
 
 
 class Trial:
-    def __init__(self, seed, folder, etcd):
+    def __init__(self, seed, folder, etcd, slides):
         self.seed, self.folder, self.random = seed, folder, random.Random(seed)
         self.language, ledger, self.mode = KINDS[seed * 7 % len(KINDS)]
+        self.language, self.slides = "python" if slides else self.language, slides
         self.is_closed = self.random.random() < 0.15
         self.commit = self.random.choice(["every", "every", "1000000"])
         self.story = [f"{self.language} {ledger} {self.mode} --commit {self.commit}" + " closed" * self.is_closed]
@@ -57,7 +58,7 @@ class Trial:
     def command(self, name, options):
         program = [BLOCKWORK.parent / "setting_job", "--json"] if self.language == "c++" else [
             ROOT / "build/venv/bin/python", Path(__file__).resolve().with_name("launches_job.py"),
-            *["several"] * (self.mode == "jobs-dir")]
+            *["several"] * (self.mode == "jobs-dir"), *["slides"] * self.slides]
         more = {"plain": [], "peers": ["--peers", ",".join(map(self.address, NAMES))],
                 "jobs-dir": ["--jobs-dir", self.folder / "jobs"]}[self.mode]
         return words("node --machines 3 --processes 1 --name", name, "--store", self.folder / name, "--listen",
@@ -203,11 +204,11 @@ class Trial:
         assert self.answers(), "no answer, even from the start"
 
 
-def run_trial(seed, top, etcd, faults):
+def run_trial(seed, top, etcd, options):
     (folder := top / str(seed)).mkdir()
-    trial, problem = Trial(seed, folder, etcd), None
+    trial, problem = Trial(seed, folder, etcd, options.slides), None
     try:
-        trial.run(faults)
+        trial.run(options.faults)
     except AssertionError as error:
         problem = str(error) or "a closed job was refused"
     finally:
@@ -240,12 +241,13 @@ def main():
     parser.add_argument("--count", type=int, default=4 * len(KINDS), help="of jobs")
     parser.add_argument("--faults", type=int, default=12, help="drawn for each job")
     parser.add_argument("--jobs", type=int, default=6, help="at the same time")
+    parser.add_argument("--slides", action="store_true", help="run a job that slides")
     options = parser.parse_args()
     top = Path(tempfile.mkdtemp(prefix="launches-"))
     with etcd_in(top / "etcd") as etcd, ObjectStore(top / "s3") as store:
         os.environ.update(store.environment)
         with concurrent.futures.ThreadPoolExecutor(options.jobs) as pool:
-            counts = sum(pool.map(lambda seed: run_trial(seed, top, etcd, options.faults),
+            counts = sum(pool.map(lambda seed: run_trial(seed, top, etcd, options),
                                   range(options.first, options.first + options.count)), collections.Counter())
     print(*(f"{count:5} {what}" for what, count in sorted(counts.items())), sep="\n")
     if counts["FAILED"]:
