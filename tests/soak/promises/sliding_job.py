@@ -50,6 +50,10 @@ def take(kind, state, got, block):
     note(kind, block.id, block.window + 1, block.window, got)
 
 
+def receive(state, inbox, block):
+    take("exchange", state, [[int(sender), *message[:5]] for sender, message in inbox], block)
+
+
 def then(earlier, later):
     return [earlier[0] * later[0] % PRIME, (earlier[1] * later[0] + later[1]) % PRIME, earlier[2] + later[2]]
 
@@ -113,8 +117,7 @@ job.leave_out_of_fingerprint("histories")
 job.load(lambda block: {"h": fold(PLAN["seed"], block.window, block.id)}, rereadable=True)
 with job.slide(machines_per_window=PLAN["team"]):
     job.each(work)
-    job.exchange(job.grid.links(lambda id: [(id - 1) % COUNT, (id + 1) % COUNT]), send, lambda state, inbox, block: take(
-        "exchange", state, [[int(sender), *message[:5]] for sender, message in inbox], block))
+    job.exchange(job.grid.links(lambda id: [(id - 1) % COUNT, (id + 1) % COUNT]), send, receive)
     merged = job.merge(lambda state, block: [state["h"] % (PRIME - 1) + 1, block.id + 1, 1], then)
     job.each(lambda state, block: take("merge", state, block.get(merged), block))
     if PLAN["field"]:
