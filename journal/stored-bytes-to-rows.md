@@ -118,7 +118,38 @@ Those checks still come before the job. Inside it they would overlap with the wo
 - Counting a header's code lengths in four stretches gained 1%, and we took it out again.
 - Our LZ4 was at first no quicker than the library, because GCC had turned a minimum into a branch.
 
+## After the census began to slide
+Deflated int16 then ran no faster than in the release. A profile put 5.6 of its 14.3 ns in the zeroing of new pages. Each of four workers now had a window of its own, and had its batch
+and the next one decoded ahead, at 275 MB each.
+
+| change | its own gain |
+| --- | --- |
+| A worker with one core and a window to itself decodes a chunk when a block first needs it. Looking ahead only advises the system to read the stored bytes | On int16, 12.7 to 8.9 for 12 days, but only 8.7 to 7.5 for 48, since new pages are paid for once. Slices 12.8 to 11.4, zstd 12.1 to 9.7 with a wide spread, and Blosc 8.4 to 6.4, though 7.6 to 7.5 when both ran at once |
+| One mapped page in sixteen is touched, and then only those that `mincore` does not find | On plain floats, 5.4 to 4.8, by the medians of seven runs at once; 0.25 when they took turns |
+| The same without `mincore` | 4.4. We left it, because a page that the disk cannot read would end the worker with a signal, and not with a message |
+| Unshuffling with ordinary stores, now that a chunk is used at once | None on Blosc: 7.6, 7.3, 7.5 became 7.4, 7.6, 7.7. We left it |
+
+The builds took turns, at a load of about 100. **Every target is still missed.** Only our Highway kernels were held to AVX2, so that column has no ratio. Tests shared the cores with the last runs of 48 days on Zarr.
+
+| input | 7dd1fa42 | sliding, before | after | after, with AVX2 | times as fast | 48 days, one run: 7dd1fa42, after, times as fast | wanted |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| deflated int16 | 15.0, 12.3, 12.3 | 12.9, 11.2, 12.7 | 8.9, 8.4, 9.1 | 10.6, 9.6, 9.5 | 1.4 | 11.4, 8.0, 1.4 | 2 |
+| plain NetCDF | 8.2, 8.1, 8.4 | 5.1, 4.8, 4.6 | 4.6, 4.3, 4.9 | 5.1, 5.6, 5.3 | 1.8 | 8.8, 5.0, 1.8 | 3 |
+| curvilinear C-grid | 15.4, 11.7, 12.0 | 8.1, 7.8, 7.4 | 7.8, 6.7, 7.0 | 9.0, 7.5, 7.8 | 1.7 | 13.5, 6.3, 2.1 | 3 |
+| deflated slices | 21.1, 22.4, 23.1 | 12.7, 13.8, 12.8 | 11.4, 12.1, 11.1 | 12.8, 14.3, 12.3 | 2.0 | 19.4, 10.6, 1.8 | 2.3 |
+| Zarr with zstd | 14.2, 14.2, 13.7 | 12.3, 10.0, 12.1 | 9.7, 10.9, 8.5 | 11.1, 9.6, 8.8 | 1.5 | 13.3, 9.2, 1.4 | 1.8 |
+| Zarr with Blosc and LZ4 | 9.9, 10.7, 10.1 | 7.8, 8.4, 8.6 | 6.4, 6.5, 6.4 | 7.6, 6.5, 8.2 | 1.6 | 10.7, 6.1, 1.8 | 3 |
+
+An earlier pair on 48 days of int16 gave 12.0 and 7.5, or 1.6 times. On two machines of two workers, 12 days of it took 15.3 and 12.8 in the release, 12.5 and 13.7 before, and 10.7 and 9.1 after.
+Inflating is about 3.8 of what is left, where the target allows 6 for everything.
+
+We had guessed that a chunk which is decoded on demand would be swept from the processor's cache. Unpacking got no quicker. A block lies in several chunks of 2 to 3.4 MB, and its
+margins and the seam keep whole rows of them alive. On int16, a worker still touches 650 MB of the shared cache, where it touched 1,300.
+
+Workers that share a window or have spare cores still decode ahead. So do those that read from a store or a shared file system, which pay for the new pages as before.
+All these runs had their input in the page cache, or all but its first day. We did not time a long record on a cold disk.
+
 ## What is left
-- Decoded chunks go through main memory, since a whole batch is decoded before any of it is swept. Sweeping each block as its chunks are decoded might save 0.5 on Blosc.
+- Decoded chunks still go through main memory.
 - Decoders could read mapped bytes, for about 0.2. We did not let them, since the file could change under them.
 - Each file's maps of longitude and latitude are hashed whole when it is inspected, which was 0.4 on the C-grid.
