@@ -306,6 +306,7 @@ TEST_P(CensusKernels, VorticesFollowTheDefinitionHoweverManyThereAre) {
       const auto column = static_cast<std::int64_t>(50 + random() % (columns + 40));
       vortices.push_back(
           {column, radius - 15, std::floor(130.0 * i / count) + i % 9, radius, 0.06F});
+      if (i % 2 == 1) vortices.back().y += std::exchange(vortices.back().x, 0);
     }
     const Ground ground(block, heights);
     VortexCanvas canvas(ground, vortices);

@@ -43,12 +43,15 @@ class Edges {
   // not.
   HWY_INLINE explicit Edges(float* seam) : seam_(seam) {}
   HWY_INLINE void finish() const {}
-  HWY_INLINE void keep(int row, Floats last) {
-    hn::Store(last, floats, seam_ + row * vector_lanes);
+  // Through a general register, since vectors take all the loads and stores that they can get.
+  HWY_INLINE void keep(int row, const float* group, Floats /*last*/) {
+    std::uint32_t cell = 0;
+    asm("mov %2, %1; mov %1, %0" : "=m"(*kept(row)), "=&r"(cell) : "m"(group[group_lanes - 1]));
   }
+  HWY_INLINE void keep_land(int row) { *kept(row) = undefined; }
 
   HWY_INLINE Floats west(int row, const float* group, Floats /*last*/) const {
-    return {_mm256_blend_ps(_mm256_broadcast_ss(seam_ + (row + 1) * vector_lanes - 1),
+    return {_mm256_blend_ps(_mm256_broadcast_ss(kept(row)),
                             _mm256_loadu_ps(group + group_lanes - vector_lanes - 1), 0xFE)};
   }
   static HWY_INLINE Floats east(const float* group, Floats /*first*/) {
@@ -57,6 +60,7 @@ class Edges {
   }
 
  private:
+  HWY_INLINE float* kept(int row) const { return seam_ + (row + 1) * vector_lanes - 1; }
 #else
   HWY_INLINE explicit Edges(float* seam) : seam_(seam) {
 #pragma GCC unroll step_rows
@@ -68,7 +72,8 @@ class Edges {
     for (int row = 0; row < step_rows; ++row)
       hn::Store(kept_[row], floats, seam_ + row * vector_lanes);
   }
-  HWY_INLINE void keep(int row, Floats last) { kept_[row] = last; }
+  HWY_INLINE void keep(int row, const float* /*group*/, Floats last) { kept_[row] = last; }
+  HWY_INLINE void keep_land(int row) { kept_[row] = hn::Set(floats, undefined); }
 
   HWY_INLINE Floats west(int row, const float* /*group*/, Floats last) const {
     return west_of(last, kept_[row]);
@@ -96,7 +101,7 @@ HWY_INLINE void smooth_group(const StepRows& rows, std::int64_t i, Floats scale,
   for (int row = 0; row < step_rows; ++row) {
     Floats west = edges.west(row, rows[row + 1] + i, center[phases - 1]);
     const Floats last_east = Edges::east(rows[row + 1] + i, center[0]);
-    edges.keep(row, center[phases - 1]);
+    edges.keep(row, rows[row + 1] + i, center[phases - 1]);
     Phases sums;
 #pragma GCC unroll 4
     for (int k = 0; k < phases; ++k) {
@@ -137,7 +142,7 @@ HWY_NOINLINE void smooth_strip(const Strip& strip, const LandMask* masks) {
   for (const LandMask* mask = masks + strip.first_group; mask < end; ++mask, i += group_lanes) {
     if ((mask->sea & bands) == 0) {
 #pragma GCC unroll step_rows
-      for (int row = 0; row < step_rows; ++row) edges.keep(row, hn::Set(floats, undefined));
+      for (int row = 0; row < step_rows; ++row) edges.keep_land(row);
     } else if ((mask->land & bands) == 0) {
       smooth_group<false, End>(rows, i, scale, edges);
     } else {
