@@ -12,7 +12,7 @@ One core needed 4.3 and 3.2, and two minutes later the same core needed 4.4 for 
 The system took 6.5%, and spinning did not show. In a loop of vector additions on all 32 cores, two ran at half the rate of the others, and other cores do at other times.
 So virtual cores share real ones, also with other tenants, and the number of instructions matters more than their latency.
 
-That explains 3.2 against 5.3, but not 9.4. We guess that the fresh host has an older processor. **Nobody recorded its model**, and the next series should.
+That explains 3.2 against 5.3, but not 9.4. We guess that the fresh host has an older processor. Nobody had recorded its model. It is a Zen 3: see [the second round](#a-second-round-on-zen-3).
 
 ## The result
 These are processor nanoseconds for a cell of `--synthetic 10,42,2400,3600 --seed 5 --blocks 10,1,8,8 --smooth 8`, counting all processes. We tuned on another seed.
@@ -92,6 +92,59 @@ The first four are in commit af14b4ca, behind macros.
 - We expected small batches to keep candidates in the cache. With all 64 blocks on one worker, batches of 1, 3 and 7 levels cost 4.20, 3.98 and 3.86, since each opening of a block finds its data cold.
 - We suspected that the host keeps loads from passing stores. A test showed that it does not.
 - A `std::array` of vectors with braces, which GCC needs for NEON, made it clear 512 bytes for every eight runs. `Registers` has no such cost.
+
+## A second round, on Zen 3
+The fresh host is an EPYC of family 25, model 1, with AVX2 only. There the sliding census cost 8.2 ns a cell against 10.0 at 7dd1fa42, and the target is 4.3. **We gained 11%, and still miss it.**
+These are processor seconds on 8 machines of 4 workers, through a silent death, in alternating runs. The catalogs were the same to the byte.
+
+| | db21f8c6 | 3997abfe |
+| --- | --- | --- |
+| 64 snapshots of 42 levels: user | 180, 184, 178 | 161, 169, 158 |
+| the system | 13.7, 15.1, 15.0 | 14.4, 14.3, 14.9 |
+| nanoseconds for a cell, user and system | 7.8 + 0.6 | 6.9 + 0.6 |
+| 1,024 snapshots of one level: user | 84, 89, 82 | 81, 81, 80 |
+| their wall time | 3.99, 4.38, 3.98 | 4.06, 4.18, 3.99 |
+
+The host is unsteady: one build took 135 and 182 s within a minute. Most of the system's time is probably the start. On our own host a worker has 72,000 page faults in its first four snapshots, and 560 in each later one.
+
+| stage | share before, after | instructions for 32 cells: before, after |
+| --- | --- | --- |
+| smoothing | 27.3, 29.0% | 602 after |
+| the generator's painting | 17.3, 14.2% | 405, 277 |
+| W and its moments | 11.7, 12.3% | 215, 211 |
+| finding land | 6.0, 6.4% | 123 |
+| runs and their sums | 5.9, 5.1% | 116 before the last two changes |
+| labels, overlaps and packing | 9.5, 9.4% | not counted |
+| copying and clearing | 5.3, 5.3% | not counted |
+
+**Why the target resists.** A cell needs about 1.7 vectors in the first seven passes, with ghosts and padding, and each takes three additions, for which a core has two units. If two virtual cores share a real one at about 3.25 GHz,
+which we assume, that alone is 1.55 ns. We measured 1.8 to 2.1. The generator and the kernels up to the runs, in a loop with no engine and no labelling, took 6 to 7 ns on all 32 cores.
+
+Each change was measured by itself, on our own host with AVX2 unless it says Zen 3.
+
+| change | before | after |
+| --- | --- | --- |
+| Vortices that stand still are dropped, which changes no bit (that loop, ns) | 3.91 | 3.81 |
+| A stroke covers only the chord of its disc, and a block's sides are painted in units of 8 columns (the same) | 3.81 | 3.77 |
+| Open sea has a loop of its own, and fewer discs are searched (instructions) | 335 | 277 |
+| W tests for land once in 16 cells, and a blend is in assembly, since GCC 12 compares its mask again (that loop) | 3.77 | 3.71 |
+| **Ghosts are read straight into their messages** (copying, and then the allocator, ns) | 0.156, 0.19 | 0.119, 0.17 |
+| The sums of runs transpose within halves of vectors (Zen 3, ns) | 0.24 | 0.15 |
+| The numbers of picked lanes come from the table, with no shuffle (Zen 3, ns) | 0.26 | 0.245 |
+| A join unpacks all blocks into the same room, with one table for each byte (ns) | 0.076 | 0.055 |
+
+`read_seconds` now counts the wait for one cell of each level, and no longer the copying of a block's sides. 150 more random censuses gave the catalogs of 7dd1fa42 to the byte, and `synth` its cells.
+
+### What failed on Zen 3
+The first three are in commit 8aadbabf behind macros, and the fourth is in eca533e6.
+
+- **Additions as fused multiply-adds** made smoothing 8 to 15% slower, though they should balance the units. We guess that the registers have too few ports.
+- **Strips of 256 or 128 columns** lost 2 and 10%. We had expected two threads to overflow the nearest cache.
+- **Prefetching** a pass's oldest rows lost 2%.
+- **Shifting by blends of loads,** with or without a general register for the seam, seemed to gain 6% in one series. In another order it gave a median of 6.80 ns against 6.86, so the shorter code stays.
+- **Batches** of 1, 2, 4 and 7 levels, run at the same time, took 64, 64, 62 and 61 s. One after another, they had seemed to favor 1 by a tenth.
+- **Huge pages** for the whole heap saved 0 to 4% of the user's time, and took the system's from 3.6 to 9 s in a job of 60.
+- We expected 27% fewer strokes to make painting a fifth quicker. It gained 7%, since the strokes were under half of its instructions, and chords cost nearly what they save.
 
 ## What is left
 - The generator could paint its own ghosts, as the readers of files now read theirs. We estimate a tenth. We did not do it, since [the definition](../docs/spec/census.md#sizes) fixes the cuts so that ghosts are swapped.

@@ -33,63 +33,11 @@ HWY_INLINE Floats sum_around(Floats c, Floats w, Floats e, Floats s, Floats n) {
 }
 
 using StepRows = std::array<float*, step_rows + 2>;
+using Column = Registers<Floats, step_rows>;
 
-// The neighbors of a group's first and last phase, of which one lane each lies in another group.
-// The results of a group overwrite the western neighbors of the next, so this keeps those.
-class Edges {
- public:
-#if HWY_TARGET == HWY_AVX2
-  // A shift across the halves of a vector needs a unit that adds, and a blend of two loads does
-  // not.
-  HWY_INLINE explicit Edges(float* seam) : seam_(seam) {}
-  HWY_INLINE void finish() const {}
-  // Through a general register, since vectors take all the loads and stores that they can get.
-  HWY_INLINE void keep(int row, const float* group, Floats /*last*/) {
-    std::uint32_t cell = 0;
-    asm("mov %2, %1; mov %1, %0" : "=m"(*kept(row)), "=&r"(cell) : "m"(group[group_lanes - 1]));
-  }
-  HWY_INLINE void keep_land(int row) { *kept(row) = undefined; }
-
-  HWY_INLINE Floats west(int row, const float* group, Floats /*last*/) const {
-    return {_mm256_blend_ps(_mm256_broadcast_ss(kept(row)),
-                            _mm256_loadu_ps(group + group_lanes - vector_lanes - 1), 0xFE)};
-  }
-  static HWY_INLINE Floats east(const float* group, Floats /*first*/) {
-    return {_mm256_blend_ps(_mm256_broadcast_ss(group + group_lanes), _mm256_loadu_ps(group + 1),
-                            0x7F)};
-  }
-
- private:
-  HWY_INLINE float* kept(int row) const { return seam_ + (row + 1) * vector_lanes - 1; }
-#else
-  HWY_INLINE explicit Edges(float* seam) : seam_(seam) {
-#pragma GCC unroll step_rows
-    for (int row = 0; row < step_rows; ++row)
-      kept_[row] = hn::Load(floats, seam + row * vector_lanes);
-  }
-  HWY_INLINE void finish() const {
-#pragma GCC unroll step_rows
-    for (int row = 0; row < step_rows; ++row)
-      hn::Store(kept_[row], floats, seam_ + row * vector_lanes);
-  }
-  HWY_INLINE void keep(int row, const float* /*group*/, Floats last) { kept_[row] = last; }
-  HWY_INLINE void keep_land(int row) { kept_[row] = hn::Set(floats, undefined); }
-
-  HWY_INLINE Floats west(int row, const float* /*group*/, Floats last) const {
-    return west_of(last, kept_[row]);
-  }
-  static HWY_INLINE Floats east(const float* group, Floats first) {
-    return east_of(first, hn::Load(floats, group + group_lanes));
-  }
-
- private:
-  Registers<Floats, step_rows> kept_;
-#endif
-  float* seam_;
-};
-
+// The results of a group overwrite the western neighbors of the next, so `before` keeps those.
 template <bool NearLand, Ending End>
-HWY_INLINE void smooth_group(const StepRows& rows, std::int64_t i, Floats scale, Edges& edges) {
+HWY_INLINE void smooth_group(const StepRows& rows, std::int64_t i, Floats scale, Column& before) {
   Phases south;
   Phases center;
 #pragma GCC unroll 4
@@ -99,9 +47,9 @@ HWY_INLINE void smooth_group(const StepRows& rows, std::int64_t i, Floats scale,
   }
 #pragma GCC unroll step_rows
   for (int row = 0; row < step_rows; ++row) {
-    Floats west = edges.west(row, rows[row + 1] + i, center[phases - 1]);
-    const Floats last_east = Edges::east(rows[row + 1] + i, center[0]);
-    edges.keep(row, rows[row + 1] + i, center[phases - 1]);
+    Floats west = west_of(center[phases - 1], before[row]);
+    const Floats last_east = east_of(center[0], hn::Load(floats, rows[row + 1] + i + group_lanes));
+    before[row] = center[phases - 1];
     Phases sums;
 #pragma GCC unroll 4
     for (int k = 0; k < phases; ++k) {
@@ -132,9 +80,12 @@ struct Strip {
 template <Ending End>
 HWY_NOINLINE void smooth_strip(const Strip& strip, const LandMask* masks) {
   StepRows rows;
-  Edges edges(strip.seam);
+  Column before;
 #pragma GCC unroll 16
   for (int row = 0; row < step_rows + 2; ++row) rows[row] = strip.rows[row];
+#pragma GCC unroll step_rows
+  for (int row = 0; row < step_rows; ++row)
+    before[row] = hn::Load(floats, strip.seam + row * vector_lanes);
   const std::uint32_t bands = strip.bands;
   const Floats scale = hn::Set(floats, strip.scale);
   const LandMask* const end = masks + strip.end_group;
@@ -142,14 +93,17 @@ HWY_NOINLINE void smooth_strip(const Strip& strip, const LandMask* masks) {
   for (const LandMask* mask = masks + strip.first_group; mask < end; ++mask, i += group_lanes) {
     if ((mask->sea & bands) == 0) {
 #pragma GCC unroll step_rows
-      for (int row = 0; row < step_rows; ++row) edges.keep_land(row);
+      for (int row = 0; row < step_rows; ++row) before[row] = hn::Set(floats, undefined);
     } else if ((mask->land & bands) == 0) {
-      smooth_group<false, End>(rows, i, scale, edges);
+      smooth_group<false, End>(rows, i, scale, before);
     } else {
-      smooth_group<true, End>(rows, i, scale, edges);
+      smooth_group<true, End>(rows, i, scale, before);
     }
   }
-  edges.finish();
+  float* const seam = strip.seam;
+#pragma GCC unroll step_rows
+  for (int row = 0; row < step_rows; ++row)
+    hn::Store(before[row], floats, seam + row * vector_lanes);
 }
 
 // Long rows are cut into strips, so that a pass finds the results of the one before it in the
