@@ -100,8 +100,8 @@ HWY_INLINE std::uint32_t scan_vector(Differences& u, Differences& v, const Grid&
 // The same for `lanes` cells.
 template <class Grid>
 HWY_INLINE std::uint32_t scan_group(Differences& u, Differences& v, const Grid& grid,
-                                    std::int64_t first, std::int64_t count, float ceiling, float* ws,
-                                    float* vorticities, Ints& defined) {
+                                    std::int64_t first, std::int64_t count, float ceiling,
+                                    float* ws, float* vorticities, Ints& defined) {
   if (u.is_all_land(first)) {
 #pragma GCC unroll 4
     for (int lane = 0; lane < lanes; lane += vector_lanes) {
@@ -158,7 +158,8 @@ HWY_INLINE void scan_row(Differences u, Differences v, Grid grid, std::int64_t c
   Ints defined = hn::Zero(ints);
 #pragma GCC unroll 3
   for (std::int64_t first = 0; first < count; first += lanes) {
-    const std::uint32_t bits = scan_group(u, v, grid, first, count, ceiling, ws, vorticities, defined);
+    const std::uint32_t bits =
+        scan_group(u, v, grid, first, count, ceiling, ws, vorticities, defined);
     *group = {static_cast<std::uint32_t>(row_place + first), bits};
     group += bits != 0 ? 1 : 0;
   }
