@@ -98,10 +98,12 @@ class Chooser {
             .windows_ahead = source_.is_remote() ? windows_ahead_of_a_store(portion) : 0};
   }
 
-  // Short windows have fewer batches than must be on their way.
+  // Short windows have fewer batches than must be on their way. Where several windows share their
+  // chunks, the first one with other chunks must be in sight.
   std::uint32_t windows_ahead_of_a_store(const Portion& portion) const {
     const std::int64_t levels = longest_between(edges_along(grid_, depth_axis));
-    return memory_.batches_ahead(portion) / divide_up(levels, portion.levels);
+    return std::max(memory_.batches_ahead(portion) / divide_up(levels, portion.levels),
+                    divide_up(std::min(chunk_[time_axis], cells_[time_axis]), portion.snapshots()));
   }
 
   // The windows that begin with a chunk, unless all do.

@@ -470,6 +470,8 @@ bool ChunkCache::locate_and_allocate(Read& read, Priority priority) {
   Entry& entry = *read.entry;
   Lock lock(shared_.monitor);
   entry.is_compressed = read.chunk->array->is_compressed();
+  if (read.chunk->array->is_remote() && shared_.table.may_wait_on_disk(entry))
+    priority = std::max(priority, Priority::ahead);
   entry.cells = allocate(lock, read.chunk->decoded_bytes(), priority);
   if (!entry.cells.empty() && !is_read_directly(*read.chunk)) {
     lock.unlock();

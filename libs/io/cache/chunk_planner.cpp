@@ -66,7 +66,10 @@ Lifetime ChunkPlanner::lifetime(const ChunkPart& part, bool is_whole_step) const
   if (worker_ == nullptr || !BlockMap::fits(variable_.shape, worker_->decomposition())) return {};
   const Box chunk = whole_chunk(part);
   // What is read ahead for a window that is then dealt elsewhere must not stay for ever.
-  if (!known_) return {BlockMap(variable_.shape, worker_->decomposition()).last_window(chunk)};
+  if (!known_) {
+    const BlockMap map(variable_.shape, worker_->decomposition());
+    return {map.last_window(chunk), map.first_window(chunk) < map.last_window(chunk)};
+  }
   const std::int64_t last_window = known_->map.last_window(chunk);
   const bool comes_back =
       is_whole_step && bounds_ && part.box.cells() < bounds_->intersect(chunk).cells();

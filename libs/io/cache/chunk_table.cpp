@@ -162,6 +162,11 @@ bool ChunkTable::may_be_spilled_soon(const Entry& entry) const {
          arena_.allocated_bytes() > arena_.capacity() / 2;
 }
 
+bool ChunkTable::may_wait_on_disk(const Entry& entry) const {
+  return entry.is_long_lived_ && entry.is_compressed && can_spill() &&
+         disk_.allocated_bytes() + arena_.capacity() < disk_.capacity() / 2;
+}
+
 void ChunkTable::lose_spilled(Entry& entry) {
   BW_REQUIRE(entry.pins_ > 0 && entry.state_ == State::spilled);
   has_disk_failed_ = true;

@@ -126,6 +126,9 @@ class ChunkTable {
   // Whether any chunk's memory is being read into, decoded into or spilled.
   bool has_busy_buffers() const;
   bool may_be_spilled_soon(const Entry& entry) const;
+  // Whether the chunk can be read long before its time, and yet give way to those of running
+  // blocks.
+  bool may_wait_on_disk(const Entry& entry) const;
   // The pinned chunk's copy on the disk is damaged. After any failure, nothing more is spilled.
   void lose_spilled(Entry& entry);
 
