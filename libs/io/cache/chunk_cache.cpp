@@ -517,7 +517,10 @@ void ChunkCache::read_groups(std::span<const std::span<const Read>> groups) {
     for (const Read& read : group) {
       if (read.location.offset > end)
         ranges.back().outs.emplace_back(gaps.data(), read.location.offset - end);
-      huge_pages_.prepare(read.buffer(), shared_.trims);
+      // Stored bytes lie among their cells, so this would hold back a request to a store until all
+      // of those had memory.
+      if (read.is_plain || !read.chunk->array->is_remote())
+        huge_pages_.prepare(read.buffer(), shared_.trims);
       ranges.back().outs.push_back(read.buffer());
       end = read.location.offset + read.location.bytes;
     }
