@@ -176,6 +176,13 @@ def test_a_listing_answers_for_every_object(tmp_path, s3, names):
     assert "HEAD" not in counts and counts["GET"] < 4 * len(DAYS), counts
 
 
+def test_variables_that_are_read_together_keep_their_own_cells(tmp_path, s3):
+    (tmp_path / "days").mkdir()
+    record(tmp_path / "days")
+    s3.upload(tmp_path / "days")
+    check(tmp_path, DAYS, "s3://bucket/days/day_*.nc")
+
+
 @pytest.mark.parametrize("word, says", [("no_*.nc", "No such file"), ("@absent", "as a list of names"),
                                         ("@a[1].nc", "is not a list of names"), ("a[1].nc", None)])
 def test_patterns_and_lists_that_name_nothing_are_refused(tmp_path, word, says):

@@ -104,6 +104,16 @@ def test_faults_and_a_death_cost_only_time(jobs, s3, local, kind, scheme):
         assert not file.is_file() or not any(key.encode() in file.read_bytes() for key in (KEY_ID, SECRET)), file
 
 
+def test_long_chunks_wait_on_the_disk_and_are_fetched_once(jobs, s3):
+    """One layer of chunks has 4 MB, which is twice the cache."""
+    ocean = swirls((32, 1, 256, 256), 0, storage=dict(zlib=True, complevel=1, chunksizes=(8, 1, 64, 64)))
+    path = ocean.write(jobs.folder / "ocean.nc")
+    expected = census(jobs, path, name="local.csv").read_bytes()
+    job = jobs.start("census", s3.upload(path), "-o c.csv --processes 2 --window 2 --read-cache 2")
+    assert job.outcome()["state"] == "done" and (jobs.folder / "c.csv").read_bytes() == expected
+    assert s3.counts()["bytes_down"] < 1.25 * path.stat().st_size + (2 << 20)  # the start samples the first layer
+
+
 def test_a_pattern_names_files_in_several_folders(jobs, s3):
     paths = []
     for day in range(4):

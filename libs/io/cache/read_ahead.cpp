@@ -48,6 +48,15 @@ bool is_cached(const Chunk& chunk) {
   }
 }
 
+// The variables of a small file in a store lie side by side, so one request may bring them all. The
+// run ends where its first variable comes again, as longer ones open many times the connections.
+bool may_join(std::span<const Chunk> run, const Chunk& next) {
+  if (next.array == run.back().array) return true;
+  const FileIndex& file = next.array->file();
+  return next.array->is_remote() && file.is_stretch && &file == &run.back().array->file() &&
+         next.array != run.front().array;
+}
+
 }  // namespace
 
 ReadAhead::~ReadAhead() {
@@ -230,7 +239,7 @@ std::vector<Chunk> ReadAhead::claim_run(std::deque<Chunk>& line) {
     const bool is_full =
         is_remote ? bytes > remote_run_bytes / 2 : bytes + bytes_of(next) > run_bytes;
     if (is_remote && is_awaited && awaited_ == 0) break;
-    if (!run.empty() && (next.array != run.back().array || is_full)) break;
+    if (!run.empty() && (!may_join(run, next) || is_full)) break;
     awaited_ -= awaited_ > 0 ? 1 : 0;
     if (!cache_.claim_for_reading(next)) continue;
     const std::size_t before = run.size();
