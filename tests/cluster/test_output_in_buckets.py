@@ -154,7 +154,11 @@ def test_a_writer_that_stalls_as_it_publishes_changes_nothing(jobs, start_node, 
     load = Uploading(s3, "table.csv", "field.zarr", flaw="dice")
     s3.faults(latency_ms=100)
     nodes = [start_node(f"m{i}", [*load.command, "--json"]) for i in range(3)]
-    wait_until(lambda: s3.list(f"s3://bucket/out/{has_begun}") or has_begun == "table.csv" and s3.open_uploads(),
+
+    def is_uploading():
+        return any("/markers/" not in key for key in s3.open_uploads())  # Each machine tries one there at its start.
+
+    wait_until(lambda: s3.list(f"s3://bucket/out/{has_begun}") or has_begun == "table.csv" and is_uploading(),
                "the writer")
     writer = next(node for node in nodes if "output-writer" in [note["event"] for note in node.events()])
     send_signal([writer.process.pid], signal.SIGSTOP)

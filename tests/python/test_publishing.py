@@ -362,6 +362,22 @@ def test_a_server_that_ignores_conditions_is_sent_no_delete_of_a_chunk(s3, monke
     assert not [target for target in deleted if "/cells/" in target]
 
 
+@pytest.mark.parametrize("name, is_lacking, need", [
+    ("field.zarr", lambda request: "x-amz-copy-source" in request.headers, "copy objects"),
+    ("field.nc", lambda request: request.method == "POST", "multipart uploads"),
+    ("field.nc", lambda request: request.method == "DELETE" and "uploadId" in request.target, "multipart uploads")])
+def test_what_only_publishing_needs_is_tried_before_the_job_starts(s3, monkeypatch, tmp_path, name, is_lacking, need):
+    def lack(request):
+        return refusal(403, "AccessDenied") if is_lacking(request) else request.send()
+
+    job = bw.Job({"x": 4}, blocks=2)
+    job.load(lambda: (tmp_path / "started").touch() or np.zeros(2))
+    with hooked(s3, monkeypatch, lack), pytest.raises(bw.BadInput, match=need):
+        job.write_field(f"s3://bucket/{name}", cells=lambda own: own)
+        job.run(processes=1)
+    assert not (tmp_path / "started").exists() and s3.list() == []
+
+
 def test_keys_that_may_not_list_uploads_are_refused_before_the_job_starts(s3, monkeypatch):
     def deny_listing(request):
         is_listing = request.method == "GET" and "uploads" in request.target

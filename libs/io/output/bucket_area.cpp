@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <array>
 #include <set>
 
 #include "io/output/bucket.hpp"
@@ -50,6 +51,7 @@ class BucketArea final : public StagingArea {
     const std::string marker = root() + "markers/" + short_hash(destination_.context().machine);
     client_.put(marker, "");
     client_.remove(marker);
+    destination_.format() == Format::zarr ? try_copy(marker) : try_upload(marker);
     is_shared_ = true;
     remove_late_pieces(destination_);
     if (destination_.format() != Format::zarr) {
@@ -64,7 +66,7 @@ class BucketArea final : public StagingArea {
   void leave(bool is_over) noexcept override try {
     if (!is_over) return;
     remove_all(urls_under(destination_, root() + "markers/"));
-    if (destination_.format() != Format::zarr) return;
+    if (destination_.format() != Format::zarr) return abort_uploads(root() + "markers/");
     // A writer that had stalled may have made it after another had published. But if anything has
     // been left in the store, the claim must stay to explain that.
     const std::optional<objects::Contents> claim = client_.get(claim_url());
@@ -153,6 +155,37 @@ class BucketArea final : public StagingArea {
   std::string claim_url() const { return url() + "/" + Claim::key; }
   std::string alive(const std::string& attempt) const {
     return root() + attempt + "/" + alive_name;
+  }
+
+  // These two try what only publishing needs, so that the lack of it does not cost a whole job.
+  void try_copy(const std::string& marker) const {
+    const std::string name = marker + random_word();
+    const std::array urls{name + "-from", name + "-to"};
+    client_.put(urls[0], "probe");
+    try {
+      client_.copy(urls[0], urls[1]);
+    } catch (const objects::Refused& refusal) {
+      remove_all(urls);
+      if (refusal.status == 404) return;  // The job has ended meanwhile, and its area is gone.
+      refuse_for_lack_of("copy objects", refusal);
+    }
+    remove_all(urls);
+  }
+
+  void try_upload(const std::string& marker) const try {
+    client_.begin_upload(marker);
+    abort_uploads(marker);
+  } catch (const objects::Refused& refusal) {
+    refuse_for_lack_of("begin, list and abort multipart uploads", refusal);
+  }
+
+  void abort_uploads(const std::string& prefix) const {
+    for (const objects::Upload& one : client_.list_uploads(prefix)) client_.abort_upload(one);
+  }
+
+  [[noreturn]] void refuse_for_lack_of(const char* need, const objects::Refused& refusal) const {
+    throw BadInput(fmt::format("cannot write {}: the job must be able to {}: {}", url(), need,
+                               refusal.what()));
   }
 
   std::vector<std::string> files_under(const std::string& prefix) const {
