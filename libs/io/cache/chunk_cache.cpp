@@ -470,6 +470,8 @@ bool ChunkCache::locate_and_allocate(Read& read, Priority priority) {
   Entry& entry = *read.entry;
   Lock lock(shared_.monitor);
   entry.is_compressed = read.chunk->array->is_compressed();
+  if (read.chunk->array->is_remote() && shared_.table.may_wait_on_disk(entry))
+    priority = std::max(priority, Priority::ahead);
   entry.cells = allocate(lock, read.chunk->decoded_bytes(), priority);
   if (!entry.cells.empty() && !is_read_directly(*read.chunk)) {
     lock.unlock();
@@ -515,7 +517,10 @@ void ChunkCache::read_groups(std::span<const std::span<const Read>> groups) {
     for (const Read& read : group) {
       if (read.location.offset > end)
         ranges.back().outs.emplace_back(gaps.data(), read.location.offset - end);
-      huge_pages_.prepare(read.buffer(), shared_.trims);
+      // Stored bytes lie among their cells, so this would hold back a request to a store until all
+      // of those had memory.
+      if (read.is_plain || !read.chunk->array->is_remote())
+        huge_pages_.prepare(read.buffer(), shared_.trims);
       ranges.back().outs.push_back(read.buffer());
       end = read.location.offset + read.location.bytes;
     }
