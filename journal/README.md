@@ -230,3 +230,6 @@ These pages record what reviewers found. They are not decisions.
 | [changed-tests-of-the-contract](reviews/changed-tests-of-the-contract.md) | A model's second reading of the fault tests that changed when the watchers went. Six had to be made stricter. |
 | [writer-and-kernels](reviews/writer-and-kernels.md) | A model's independent check of the new seals, packed rows, kernels and inflater. No answer was wrong; two faults showed on other processors. |
 | [axes-and-units](reviews/axes-and-units.md) | A model's independent check of axes and units, on one flow stored in 153 ways. |
+| [sliding-and-stripes](reviews/sliding-and-stripes.md) | A model's independent check of jobs that slide, and of outputs in stripes, under faults. |
+| [long-records-parquet-and-kernels](reviews/long-records-parquet-and-kernels.md) | A model's independent check of long records, Parquet and the new kernels. |
+| [changed-tests-of-sliding](reviews/changed-tests-of-sliding.md) | A model's second reading of the tests that changed when jobs began to slide. A limit and several checkers had to be restored. |

@@ -87,3 +87,18 @@ Sliding lost on the first two of those, where its system time was 0.9 s for 0.6.
 - We expected a death always to show in `blocks_moved`. In the demo, idle machines had duplicated all of the dead one's windows before it was evicted. Duplicates now count too.
 - The second copy of a commit's seam went to the machine of the next segment, to spare a new connection. In a partition of two halves, one then had both copies of the seam and the other
   both of the rows, and the job stayed paused. That copy now goes halfway round the members, as those of blocks do.
+
+## On an idle host
+`bench/sliding.py` ran three times at 213d55a9, on an idle host with 32 virtual cores (Zen 3). Each machine has one core, and a run takes 30 to 40 s.
+Every catalog had the bytes of the undisturbed one.
+
+| case | the three runs | target |
+| --- | --- | --- |
+| 24 machines, beside each one's share as a job of its own | 1.16, 1.10, 1.00 times | 1.1: met in two runs of three. The shares alone took from 33.5 to 38.3 s, so the host's noise is as large as the effect |
+| a silent death and a new machine every 2.5 s, among 12 | 1.08, 1.06, 1.09 times | 1.25: met |
+| one machine of eight at a quarter of its speed | 1.10, 1.09, 1.06 times | 1.15: met |
+| from a late machine's start until it has worked for 0.2 s | 0.28, 0.28, 0.27 s | 1.2 s: met |
+| the longest that finished work waits for its commit | 1.35, 1.36, 1.38 s | 5 s: met |
+
+The cost of commits came last, and our time limit cut it off in all three. The rival, windows with spare machines, was never ported, so sliding
+has been compared only with plain windows. On 256 machines that rival once took [35 s](full-size-on-256.md), where sliding takes [18](sliding-on-256-machines.md), but with quicker kernels.

@@ -5,7 +5,7 @@ the attempts that failed, its test, what a reviewer tried against the fix, and t
 and by how likely a user is to meet it.
 The open ones are the [known issues](../../docs/known-issues.md). `tools/bug_index.py` writes this page.
 
-Of 729 bugs, 723 are fixed and 6 are open.
+Of 730 bugs, 723 are fixed and 7 are open.
 
 ## A replica counts only on evidence, and a job is done only when its own output is published
 
@@ -299,6 +299,7 @@ Of 729 bugs, 723 are fixed and 6 are open.
 
 | bug | kind | rank | state |
 | --- | --- | --- | --- |
+| [An undeclared file that is edited during a launch is not noticed](an-undeclared-file-that-is-edited-during-a-launch-is-not-noticed.md) | unnoticed change | 3 | open |
 | [Only one machine knew which file a finished job had read, and another gave the old result](a-finished-jobs-notes-were-known-to-one-machine.md) | wrong answer | 1 | fixed |
 | [A resume mixed old and new cells of an array that was open for writing](changed-input-that-is-open-for-writing-is-mixed.md) | wrong answer | 1 | fixed |
 | [`--from-start` mixed old and new beside a running machine that had never read the changed file](from-start-beside-a-machine-without-notes-mixes-old-and-new.md) | wrong answer | 1 | fixed |
