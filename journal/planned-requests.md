@@ -50,3 +50,27 @@ The slowest of four jobs on one store took 1.12 times its share. The targets wer
 ## A wrong guess
 
 We first took the slow runs for short ranges. A log of the store's requests showed instead some thirty of them, one after another, before the job had begun.
+
+## A second round
+
+These figures replace those above. The gains of single changes come from one or two short runs each.
+
+| cause | change | gain by itself |
+| --- | --- | --- |
+| The link was idle between layers of long chunks | The census looks a whole layer ahead, and those reads may spill | 7.0 to 5.0 s |
+| The first requests waited for the cache's huge pages | A request for stored bytes goes out first | shards: 4.5 to 4.1 s |
+| The last batch of a short window was asked for late | Such a window is asked for whole | shards: no time, but ranges of 5.2 MB for 4.5 |
+| A run of reads ended at each change of variable | A small file's variables share a request | 6.2 to 5.4 s |
+
+Here are the medians of three alternating runs on the same busy host, with the worst in brackets. [The raw figures](../bench/input/records-second-round.csv) are kept.
+
+| layout | floor | now | times the floor | compared with |
+| --- | --- | --- | --- | --- |
+| long chunks | 10.8 s | 18.7 (19.1) | 1.74 | 7dd1fa42: 19.1 (19.5) |
+| shards | 11.4 s | 12.8 (12.9) | 1.12 | 7dd1fa42: 12.7 (12.8) |
+| classic files | 10.4 s | 14.1 (14.2) | 1.36 | before this round: 15.1 (15.3) |
+| GLORYS12 at 1,000 MB/s | 7.1 s | 13.3 (14.2) | **1.88** | before this round: 12.3 (13.0) |
+
+- Long chunks now arrive steadily, but at 300 MB/s. The likely cause is that each takes the room for its cells while it is in flight. A compiler shared the cores during those runs.
+- GLORYS12 needs about 22 s of processor time for 3.2 s of the link, so four cores cannot meet the target. It also lost 8%. We then kept shared requests to small files, and short runs gave 7.4 s (8.7) against 6.8 (7.5). The later huge pages are the suspect that remains, though one earlier pair of runs had favored them.
+- Looking four times as many windows ahead made the classic files slower, 7.0 s for 6.5. Runs of nine files gained 3% and opened seven times the connections. Neither was kept.

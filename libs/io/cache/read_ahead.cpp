@@ -48,13 +48,16 @@ bool is_cached(const Chunk& chunk) {
   }
 }
 
+bool is_in_small_files(const StoredArray& array) {
+  return array.file().is_stretch && array.chunks_in_an_object() * array.decoded_bytes() < run_bytes;
+}
+
 // The variables of a small file in a store lie side by side, so one request may bring them all. The
 // run ends where its first variable comes again, as longer ones open many times the connections.
 bool may_join(std::span<const Chunk> run, const Chunk& next) {
   if (next.array == run.back().array) return true;
-  const FileIndex& file = next.array->file();
-  return next.array->is_remote() && file.is_stretch && &file == &run.back().array->file() &&
-         next.array != run.front().array;
+  return next.array->is_remote() && is_in_small_files(*next.array) &&
+         &next.array->file() == &run.back().array->file() && next.array != run.front().array;
 }
 
 }  // namespace
@@ -76,9 +79,7 @@ bool ReadAhead::is_at_hand(const Chunk& chunk, Need need) {
   if (chunk.array->is_compressed()) return false;
   // Finding out would inspect the file. A hint may span thousands of small ones, and no block could
   // run meanwhile, so those are taken to be like the last.
-  const bool is_in_small_file =
-      chunk.array->file().is_stretch && !chunk.array->is_remote() &&
-      chunk.array->chunks_in_an_object() * chunk.array->decoded_bytes() < run_bytes;
+  const bool is_in_small_file = !chunk.array->is_remote() && is_in_small_files(*chunk.array);
   if (need != Need::now && is_in_small_file) return was_last_cached_;
   // If the last chunk was not in the page cache, later ones are checked only if their file is open,
   // which makes it cheap. They may have arrived since, and this worker would otherwise copy what
