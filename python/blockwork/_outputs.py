@@ -105,6 +105,9 @@ class _Column:
         """Dates with a time zone become those in UTC, and masked ones become NaT."""
         if getattr(getattr(given, "dtype", None), "tz", None):
             given = given.to_numpy(f"datetime64[{given.dtype.unit}]")
+        if isinstance(given, (list, tuple)) and len({one.dtype for one in given if isinstance(one, np.datetime64)}) > 1:
+            # NumPy would bring them to the finest of their units, where a distant date wraps around.
+            given = [self._instants([one])[0] for one in given]
         values = np.asarray(given)
         if all(isinstance(one, datetime.date) for one in values.flat):  # cftime's dates are not
             # NumPy would drop the nanoseconds of pandas' dates, and does not know its NaT.

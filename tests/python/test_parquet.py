@@ -153,6 +153,14 @@ def test_a_list_of_timestamps_keeps_its_nanoseconds(run, tmp_path):
     assert list(pd.read_parquet(path).date) == dates
 
 
+def test_a_list_of_dates_may_mix_their_units(run, tmp_path):
+    dates = [np.datetime64("3000-01-01"), np.datetime64("2020-01-01", "ns")]
+    run(job_for(path := tmp_path / "table.parquet", {"date": dates}, [2], {"date": "datetime64[us]"}), machines=1)
+    assert list(pd.read_parquet(path).date.dt.year) == [3000, 2020]
+    with pytest.raises(bw.JobFailed, match="would change its values"):
+        run(job_for(tmp_path / "finer.parquet", {"date": dates}, [2], {"date": "datetime64[ns]"}), machines=1)
+
+
 @pytest.mark.parametrize("values", [np.array([1], "datetime64[ns]"), [pd.Timestamp(1)], [1], ["2020-02-30"]])
 def test_what_a_column_of_dates_would_change_is_refused(run, tmp_path, values):
     with pytest.raises(Exception, match="the column date holds"):
