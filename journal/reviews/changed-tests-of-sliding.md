@@ -65,3 +65,22 @@ About 36,000 seeds that slide were run, and three more of them failed for reason
 - `test_identity.py` again has the undeclared file that changes while a machine is away. It is [an expected failure](../bugs/an-undeclared-file-that-is-edited-during-a-launch-is-not-noticed.md): the job ends with status 0, having read both 7 and 8.
 - Three tests of `test_output_in_buckets.py` allowed any number of `-unsettled/` markers. A stalled writer must now leave none, and a resume exactly that of the dead writer.
   Where chance decides which answers are lost, each Zarr store may have one, and other outputs none.
+
+## What the checks themselves changed
+
+A further independent check, also a model's, read these on df16dd20. It ran only the Python cases below.
+
+| Change | Verdict |
+| --- | --- |
+| `checkers/liveness.cpp` | Both limits are the released ones. Two more things count as an advance, only in jobs that slide or have stripes. Any new blob on a slow disk counts, not only a piece, but the limit on the whole job still bounds that |
+| The other edits of checkers above | As strict for jobs that do not slide |
+| `soak/promises` | As strict without stripes. With them, no holder is asked alone any more, so the first sentence of promise 79 is not tried there. Any output that was seen excuses missing stripes, even the job's other one. The new doctor of checksums is sound |
+| `unit/staging_area_test.cpp` | Stricter. The test that was replaced had not been released. For Parquet, the fourth harm strikes only the first file |
+| `test_output_in_buckets.py`, after the reading above | As strict. It ignores the trial uploads of the start, so the stall still strikes the real one |
+| `cluster/CMakeLists.txt`, `setting_job.cpp`, `sharing_job.cpp`, and the other later changes | They only add cases |
+| `Keeper::on_record` | Right. Dropped tasks are cancelled before workers are configured |
+| A generator for each block | Right. Five kinds of callback in two windows were seen to draw different numbers |
+| A late file without records | Right. All files of the first plan are compared again, and the second may read only those |
+| `Record::touched_input` | Right once a record exists. A first record that the second plan proposes would lack it, but no way was found for a census to get there |
+| Lists of dates | **A variant was left, and is fixed.** In a list of `datetime64` with mixed units, the year 3000 became 1830. See `test_a_list_of_dates_may_mix_their_units` |
+| Variables that are only named, in `_dimensions.py` | **Not whole, and open.** If the job's input lacks the coordinate, the first variable that is found settles its order, even if it is never read. Reading the other was seen to be refused. By the code, a step of the library would also reverse a block's DataArray to that order, if the block spans the axis. That was not run. Refusing such jobs would undo the fix, whose test has this very case. The order should stay unsettled until a variable is read |
