@@ -140,6 +140,7 @@ class Dimensions:
         self.axis_of: dict[Hashable, int] = {name: axis for axis, name in enumerate(names)}
         self._labelled: dict[Hashable, Any] = {}  # for each name, the first variable that had a coordinate
         self._read_labels: dict[Any, tuple[Any, Any]] = {}  # holds the variable, so that its key is not reused
+        self._presumed: set[Hashable] = set()  # those of `_labelled` whose variable may never be read
         self._unchecked: list[Any] = []
         self._names_checked = 0  # how many of `_labelled` there were when those last passed
         self.template: Any = None  # that of `Job.like`
@@ -208,7 +209,10 @@ class Dimensions:
             own = _written_as(whole, own)
             if own.is_unique and not np.array_equal(own, whole[along]):
                 places = own.get_indexer(whole[along])
-                cells = cells.isel({name: places}) if np.array_equal(np.sort(places), np.arange(len(own))) else cells
+                if np.array_equal(np.sort(places), np.arange(len(own))):
+                    if like is None and name in self._presumed:
+                        raise BadInput(_REORDERED.format(name))
+                    cells = cells.isel({name: places})
         return cells
 
     def check_order(self, cells: Any, shape: Sequence[int], like: Any = None, ignored: Container[int] = ()) -> None:
@@ -262,9 +266,11 @@ class Dimensions:
         if not self.declared:
             raise BadInput("the job's variables have their dimensions or coordinates in different orders: name the "
                            "grid's axes, as in bw.Job(..., dims=('y', 'x'))")
+        known = set(self._labelled)
         for variable in self._variables_on_grid(reachable):
             with contextlib.suppress(ValueError):  # It is raised again if a callback does read this variable.
                 self.match(variable)
+        self._presumed |= self._labelled.keys() - known
 
     def _variables_on_grid(self, reachable: Iterable[Any]) -> Iterable[Any]:
         for value in reachable:

@@ -222,3 +222,13 @@ def test_map_overlap_slides_along_a_long_record_through_a_death(tmp_path, monkey
                             machines=3, processes=1, kill=["m1@3"], dir=tmp_path / "job")
     assert hints and not (tmp_path / "job/m1").exists() and (tmp_path / "job/m0").exists()
     np.testing.assert_array_equal(result, field - field.shift(time=1))
+
+
+def test_an_unread_variable_never_turns_a_block_around():
+    north = SST.assign_coords(lat=np.arange(12))
+    south = north.sortby("lat", ascending=False)
+    dimensions = sliding_job().grid._dimensions
+    dimensions.learn_beforehand([north, south])
+    assert dimensions.in_place(north[:1], lambda: [slice(0, 1), slice(None), slice(None)]).equals(north[:1])
+    with pytest.raises(bw.BadInput, match="different orders"):
+        dimensions.in_place(south[:1], lambda: [slice(0, 1), slice(None), slice(None)])
