@@ -5,7 +5,7 @@ the attempts that failed, its test, what a reviewer tried against the fix, and t
 and by how likely a user is to meet it.
 The open ones are the [known issues](../../docs/known-issues.md). `tools/bug_index.py` writes this page.
 
-Of 730 bugs, 723 are fixed and 7 are open.
+Of 731 bugs, 723 are fixed and 8 are open.
 
 ## A replica counts only on evidence, and a job is done only when its own output is published
 
@@ -231,6 +231,7 @@ Of 730 bugs, 723 are fixed and 7 are open.
 
 | bug | kind | rank | state |
 | --- | --- | --- | --- |
+| [A published output in stripes is not written again if its writer is resumed after the other machines](stripe-holders-leave-before-a-late-writer.md) | broken promise | 3 | open |
 | [A result is read from the file that it has replaced](a-result-is-read-from-the-file-that-it-replaced.md) | wrong answer | 1 | fixed |
 | [`--check` replaced the job's own input](check-replaces-the-input.md) | lost data | 1 | fixed |
 | [A second run destroyed what the user had corrected or appended](edited-outputs-are-destroyed.md) | lost data | 1 | fixed |

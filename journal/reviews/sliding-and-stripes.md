@@ -3,7 +3,7 @@
 8 January 2027. The check was made by a model that had written none of this code, on 27210844 and on 914204af. It had four cores of a busy host.
 **No job under faults gave a wrong answer, lost a commit or showed a part of an output, in 124 trials with 1,382 faults.**
 Reading found one wrong answer and one needless refusal, which are fixed. Nobody else has yet read those fixes.
-Promises 71 and 79 were broken in three trials, in two ways that lose nothing and are still open.
+Promises 71 and 79 were broken in three trials, in two ways that lose nothing. Since then D has been fixed, and C in part. Nobody else has read those fixes either, and the seeds were not run again.
 
 ## What is promised
 
@@ -18,7 +18,7 @@ Promises 71 and 79 were broken in three trials, in two ways that lose nothing an
 | Nothing is committed from a changed copy of the input | promise 88 | kept |
 | An output is complete or absent, with each row once and in order, also if its writer dies after the outcome | promises 75, 76 and 78 | kept |
 | No machine stores the whole of a large output | [output](../../docs/output.md) | kept: 69 MB at most, for a CSV of 620 MB |
-| A resume on all machines writes a striped output again | promises 71 and 79 | **broken** by C and D |
+| A resume on all machines writes a striped output again | promises 71 and 79 | **broken** by C and D, and still by a part of C |
 | The census, `label` and `map_overlap` give what they gave without sliding | promises 93, 96 and 97 | kept, after B |
 
 The targets for speed and memory were not checked.
@@ -29,8 +29,8 @@ The targets for speed and memory were not checked.
 | --- | --- | --- |
 | A | **A wrong answer.** A list with a generator for each block is put back whenever a block is loaded. So in a job that slides, a `load` that drew from `generators[block.id]` got the same numbers in every window | Fixed: only the first window puts it back. See `test_a_generator_for_each_block_gives_each_window_other_numbers` |
 | B | A job that slides, and so `map_overlap` on a long record, was refused if a callback only named a variable whose coordinate runs the other way | Fixed: only reading it is refused. See `test_a_variable_that_runs_the_other_way_is_refused_only_if_it_is_read` |
-| C | Once an output has been published, a resumed holder of a stripe leaves 2 s after the last sign of a writer. A writer that starts later exits with 1. With `--peers`, machines that are not peers come about 5 s late. Seed 810014 | open |
-| D | In such a resume, a writer with one worker that also holds a stripe needs two ports. If `--ports` has none to spare, it exits with 1 and asks for one. Seeds 810033 and 870017 | open |
+| C | Once an output has been published, a resumed holder of a stripe leaves 2 s after the last sign of a writer. A writer that starts later exits with 1. With `--peers`, machines that are not peers come about 5 s late. Seed 810014 | Fixed for `--peers`: a machine that knows that it holds the result waits for no greeting. See `test_it_is_written_again_by_a_holder_that_is_not_a_peer`. [Open](../bugs/stripe-holders-leave-before-a-late-writer.md) for a writer that is late for another reason |
+| D | In such a resume, a writer with one worker that also holds a stripe needs two ports. If `--ports` has none to spare, it exits with 1 and asks for one. Seeds 810033 and 870017 | Fixed: the launcher serves and fetches on one port. See `test_it_is_written_again_by_a_holder_of_a_stripe_that_has_a_single_port` |
 | E | A holder that returns alone, after the other has published in its own folder, waits 20 s for the stripes and exits with 1. It offers `--from-start`, and does not say that the output exists | Open. Promise 79 allows the status, so the checker does too |
 | F | An eddy that is symmetric about the equator has a `y` of 0 or of 1e-17, by the blocks, and so either polarity. Version 0.1.0 gives the same bytes for the same blocks | open |
 

@@ -1,5 +1,6 @@
 #include "launcher/joining.hpp"
 
+#include "launcher/status.hpp"
 #include "runtime/machine/greeter.hpp"
 #include "storage/ledger/blocking_ledger.hpp"
 
@@ -37,11 +38,20 @@ void take_port_if_peer(const NodeOptions& node) {
   }
 }
 
+bool is_known_to_hold_result(const NodeOptions& node) {
+  const std::optional<Record> seen = read_record_copy(JobDir(node.dir).last_record());
+  if (!seen || !seen->is_done() || !seen->view) return false;
+  const std::optional<MachineId> self = seen->view->find(node.name);
+  return self && std::ranges::count(seen->outcome->log.holders, *self) > 0;
+}
+
 void ask_once(const NodeOptions& node) {
   if (node.peers.empty() || std::exchange(has_asked, true)) return;
   if (!secret) {
     secret = secret_for_greetings(node);
     take_port_if_peer(node);
+    // No peer greets for a job that is done, and the holders of stripes would leave meanwhile.
+    if (is_known_to_hold_result(node)) return;
   }
   if (greets_on) return;
   greeting = ask_peers(node.peers, *secret, node.network,

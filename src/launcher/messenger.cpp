@@ -18,7 +18,12 @@ Messenger::Messenger(const JobSetup& job, const Network& network, Fd listening)
           [this](const Bytes& body) { handlers_.on_message(from_bytes<NodeMessage>(body)); },
           job.settings.timeouts) {}
 
-Messenger::~Messenger() { io_.stop(); }
+Messenger::~Messenger() { stop(); }
+
+void Messenger::stop() {
+  io_.stop();
+  thread_ = {};
+}
 
 void Messenger::start(Handlers handlers) {
   handlers_ = std::move(handlers);

@@ -24,6 +24,7 @@ class Messenger {
   ~Messenger();
 
   void start(Handlers handlers);
+  void stop();  // No handler runs once it has returned.
   const Address& address() const { return address_; }
   void send(const Address& node, NodeMessage message);  // Any thread may call it.
 

@@ -32,6 +32,7 @@ class OutputFiles {
   // the nodes have been forked. If writing fails, it is left for publish() to try again.
   void follow(Hash head);
   bool set_stripe_holders(const StripeHolders& holders);  // see StripeReader::set_holders
+  StripeReader& stripe_reader() { return *stripes_; }     // if one was given
 
   // Tells which of the pieces beside the outputs are still needed. The others are removed.
   void on_record(const Record& record);

@@ -20,6 +20,21 @@ bool StripeReader::set_holders(const StripeHolders& holders) {
   return true;
 }
 
+std::optional<Address> StripeReader::share_port(Serve serve) {
+  const std::lock_guard lock(mutex_);
+  if (!stream_ && !open()) return std::nullopt;
+  serve_ = std::move(serve);
+  return messenger_->address();
+}
+
+void StripeReader::close_port() {
+  if (messenger_) messenger_->stop();  // without the lock, which its thread takes
+  const std::lock_guard lock(mutex_);
+  serve_ = {};
+  stream_.reset();
+  messenger_.reset();
+}
+
 bool StripeReader::open() {
   try {
     messenger_ = std::make_unique<Messenger>(job_, network_);
@@ -43,6 +58,13 @@ bool StripeReader::open() {
 
 // A blob that does not match its checksum counts as one that the sender does not have.
 void StripeReader::on_message(NodeMessage message) {
+  if (const auto* wanted = std::get_if<BlobsWanted>(&message)) {
+    std::unique_lock lock(mutex_);
+    const Serve serve = serve_;
+    lock.unlock();
+    if (serve) serve(*wanted, *messenger_);
+    return;
+  }
   auto* given = std::get_if<BlobGiven>(&message);
   if (given == nullptr) return;
   if (given->blob && !Blob{given->hash, *given->blob, given->checksum}.is_intact())

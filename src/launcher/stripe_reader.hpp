@@ -24,6 +24,12 @@ class StripeReader {
   // See PieceStream::take. It waits for a tick at most.
   std::optional<Bytes> take(std::span<const OutputPiece> log, std::size_t index);
 
+  // --ports may have room for only one port of the launcher's, so a StripeServer uses this one.
+  // Returns its address, or nothing if no port is free. `serve` runs on the port's thread.
+  using Serve = std::function<void(const BlobsWanted&, Messenger&)>;
+  std::optional<Address> share_port(Serve serve);
+  void close_port();  // No other thread may be calling set_holders.
+
  private:
   bool open();
   void on_message(NodeMessage message);
@@ -33,6 +39,7 @@ class StripeReader {
   std::mutex mutex_;
   std::condition_variable arrived_;
   Hash awaited_;
+  Serve serve_;
   std::optional<PieceStream> stream_;
   std::unique_ptr<Messenger> messenger_;  // last, since its thread uses the others
 };

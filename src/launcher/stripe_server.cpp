@@ -28,44 +28,40 @@ bool holds_a_stripe(const Record& record, MachineId machine) {
 
 }  // namespace
 
-StripeServer::StripeServer(const PreparedJob& job, const Record& record)
-    : job_(job), run_(record.run), store_({job.dir.store(job.file.node->name)}) {
+StripeServer::StripeServer(const PreparedJob& job, const Record& record, StripeReader& reader)
+    : job_(job), run_(record.run), store_({job.dir.store(job.file.node->name)}), reader_(reader) {
   const std::optional<MachineId> self = record.view->find(job.file.node->name);
   if (!self || !holds_a_stripe(record, *self) ||
       record.view->member(*self).node.instance == job.setup.instance)
     return;
-  try {
-    messenger_ = std::make_unique<Messenger>(job.setup, job.file.node->network);
-  } catch (const BadInput& error) {
-    say(fmt::format("this machine cannot serve its part of the output: {}", error.what()));
+  address_ = reader.share_port(std::bind_front(&StripeServer::serve, this));
+  if (!address_) {
+    say("this machine cannot serve its part of the output: no port is free; add one to --ports");
     return;
   }
-  messenger_->start({[this, &messenger = *messenger_](const NodeMessage& message) {
-    on_message(message, messenger);
-  }});
   // Such a value may be lost, so it is written again and again.
-  announcer_ = at_each_renewal([&job, name = register_of(record, *self),
-                                address = to_bytes(messenger_->address()),
-                                registers = std::shared_ptr<Registers>()]() mutable {
-    if (!registers) registers = open_registers(job);
-    registers->overwrite(name, address);
-  });
+  announcer_ =
+      at_each_renewal([&job, name = register_of(record, *self), address = to_bytes(*address_),
+                       registers = std::shared_ptr<Registers>()]() mutable {
+        if (!registers) registers = open_registers(job);
+        registers->overwrite(name, address);
+      });
 }
 
-StripeServer::~StripeServer() = default;
+StripeServer::~StripeServer() {
+  if (address_) reader_.close_port();
+}
 
-void StripeServer::on_message(const NodeMessage& message, Messenger& messenger) {
-  const auto* wanted = std::get_if<BlobsWanted>(&message);
-  if (wanted == nullptr) return;
-  for (const Hash hash : wanted->hashes) {
+void StripeServer::serve(const BlobsWanted& wanted, Messenger& messenger) {
+  for (const Hash hash : wanted.hashes) {
     std::optional<Blob> blob = store_.read_blob(hash);
-    messenger.send(wanted->reply_to, blob ? BlobGiven{hash, std::move(blob->bytes), blob->checksum}
-                                          : BlobGiven{hash, {}});
+    messenger.send(wanted.reply_to, blob ? BlobGiven{hash, std::move(blob->bytes), blob->checksum}
+                                         : BlobGiven{hash, {}});
   }
 }
 
 void StripeServer::serve_while_needed() const {
-  if (!messenger_) return;
+  if (!address_) return;
   const StopSignals signals;  // Python's own handler would not run until the wait was over
   const std::unique_ptr<Registers> registers = open_registers(job_);
   std::optional<Bytes> sign_of_life;

@@ -6,17 +6,16 @@
 #include <thread>
 
 #include "launcher/prepare.hpp"
+#include "launcher/stripe_reader.hpp"
 #include "protocol/registers.hpp"
 #include "storage/store/store_reader.hpp"
 
 namespace bw {
 
-class Messenger;
-
 class StripeServer {
  public:
   // Does nothing unless the outcome lists this machine as a holder, and names an earlier node.
-  StripeServer(const PreparedJob& job, const Record& record);
+  StripeServer(const PreparedJob& job, const Record& record, StripeReader& reader);
   StripeServer(const StripeServer&) = delete;
   ~StripeServer();
 
@@ -24,12 +23,13 @@ class StripeServer {
   void serve_while_needed() const;
 
  private:
-  void on_message(const NodeMessage& message, Messenger& messenger);
+  void serve(const BlobsWanted& wanted, Messenger& messenger);
 
   const PreparedJob& job_;
   const RunId run_;
   StoreReader store_;
-  std::unique_ptr<Messenger> messenger_;
+  StripeReader& reader_;            // whose port it shares
+  std::optional<Address> address_;  // if it serves
   std::jthread announcer_;
 };
 

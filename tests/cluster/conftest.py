@@ -30,11 +30,11 @@ def start_node(jobs):
     secret = jobs.folder / "secret"
     assert blockwork("secret", secret).returncode == 0
 
-    def start(name, program, machines=3, ledger=jobs.folder / "ledger", more=()):
+    def start(name, program, machines=3, ledger=jobs.folder / "ledger", more=(), processes=2, port=None):
         names.append(name)
         dir = jobs.folder / name
-        options = words(f"node --machines {machines} --processes 2 --name", name, "--store", dir,
-                        f"--listen 127.0.0.{2 + names.index(name)} --secret", secret,
+        options = words(f"node --machines {machines} --processes {processes} --name", name, "--store", dir,
+                        f"--listen 127.0.0.{2 + names.index(name)}{f':{port}' if port else ''} --secret", secret,
                         "--ledger", ledger, *more)
         return jobs.spawn(["env", f"PROBE_MACHINE={name}", BLOCKWORK, *options, "--", *program], dir)
 

@@ -1,5 +1,6 @@
 """An output whose pieces are spread over the machines in stripes, and which its writer only passes on."""
 
+import re
 import resource
 import shutil
 import signal
@@ -139,3 +140,43 @@ def test_it_is_written_though_the_range_of_ports_has_none_to_spare(jobs, start_n
     load = Writing(field="-")
     nodes = [start_node(name, [*load.command, "--json"], machines=4, more=["--ports 18700:18702"]) for name in "abcd"]
     assert sum(load.check(node.outcome(), jobs.folder) for node in nodes) == 1
+
+
+def test_it_is_written_again_by_a_holder_of_a_stripe_that_has_a_single_port(jobs, start_node):
+    load = Writing(field="-")
+    for _ in ["new", "published, and then deleted"]:
+        (jobs.folder / "table.csv").unlink(missing_ok=True)
+        nodes = [start_node(name, [*load.command, "--json"], machines=2, processes=1, port=18710,
+                            more=["--ports 18711:18711"]) for name in "ab"]
+        assert any([load.check(node.outcome(), jobs.folder) for node in nodes])
+
+
+def test_it_is_written_again_by_a_holder_that_is_not_a_peer(jobs, start_node):
+    load = Writing(field="-")
+
+    def start(names, peers):
+        more = ["--peers", ",".join(f"127.0.0.{2 + 'abcdef'.index(name)}:18720" for name in peers)]
+        return {name: start_node(name, [*load.command, "--json"], MACHINES, more=more) for name in names}
+
+    nodes = start("abcdef", peers="a")
+    onlooker, *_ = [node for node in nodes.values() if not load.check(node.outcome(), jobs.folder)]
+    holders = re.search(r"the same command on (\w) or (\w) writes", onlooker.stderr).groups()
+    (jobs.folder / "table.csv").unlink()
+    nodes = start("abcdef", peers=[name for name in nodes if name not in holders])
+    assert any([load.check(node.outcome(), jobs.folder) for node in nodes.values()])
+
+
+@pytest.mark.known_issue("stripe-holders-leave-before-a-late-writer")
+def test_it_is_written_again_by_a_holder_that_starts_after_the_others(cluster):
+    (writer,) = givers_of(cluster.build(Writing(field="-"), MACHINES).start())
+    (writer.home / "table.csv").unlink()
+    others = [machine for machine in cluster if machine is not writer]
+    for machine in others:
+        machine.resume()
+    # Each says this just before it leaves. One that stayed for the writer would have to say it before it waits.
+    wait_until(lambda: all("the output is written on" in machine.node.stderr or machine.node.process.poll() is not None
+                           for machine in others), "the others to find the output published")
+    writer.resume()
+    wait_until(lambda: writer.node.process.poll() is not None or "must come from" in writer.node.stderr, "the writer")
+    assert "must come from" not in writer.node.stderr
+    assert cluster.answers([writer]) == [writer]
