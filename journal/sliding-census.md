@@ -102,3 +102,19 @@ Every catalog had the bytes of the undisturbed one.
 
 The cost of commits came last, and our time limit cut it off in all three. The rival, windows with spare machines, was never ported, so sliding
 has been compared only with plain windows. On 256 machines that rival once took [35 s](full-size-on-256.md), where sliding takes [18](sliding-on-256-machines.md), but with quicker kernels.
+
+## Beside the release
+Both builds ran in turn, three times each, on such a host. Every census went through a silent death, and every answer was right.
+The 3 TB ran at 32112a3a, with the command of [the last such measurement](after-the-watchers.md#the-full-size), and always had the digest `fdb36a60f52be31e`.
+The smaller loads of that page ran at df16dd20, on a host with only AVX2. The gains are those of sliding and of the new kernels together.
+
+| load | 7dd1fa42, seconds | now | times as fast, by the medians |
+| --- | --- | --- | --- |
+| the 3 TB | 157.4, 142.6, 144.5 | 91.4, 75.3, 77.0 | 1.88, and 1.59 in processor time |
+| synthetic | 39.3, 37.8, 39.3 | 24.6, 26.0, 22.1 | 1.59 |
+| rows | 6.35, 5.72, 6.02 | 4.04, 4.59, 3.40 | 1.49, where 2.5 was wanted |
+| deflated | 4.01, 3.11, 3.06 | 2.34, 2.27, 2.08 | 1.37 |
+| zarr | 3.06, 3.09, 2.83 | 2.73, 2.71, 2.41 | 1.13 |
+| commits | 17.1, 18.8, 16.0 | 14.0, 16.6, 13.3 | 1.22 |
+| tiny | 6.10, 7.01, 4.75 | 5.87, 6.16, 5.72 | 1.04, within the noise; it was 1.14 last time |
+| trivial | 0.12, 0.13, 0.10 | 0.09, 0.09, 0.08 | 1.3 |

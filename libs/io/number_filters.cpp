@@ -50,6 +50,8 @@ Codec scaling_filter(DataType type, DataType stored, double scale, double offset
 std::size_t undo_number_filter(const Codec& codec, std::span<const std::byte> in,
                                std::span<std::byte> out) {
   const std::vector<std::uint32_t>& words = codec.parameters;
+  if (codec.kind != Codec::Kind::delta && words.size() < 6)
+    throw Malformed("a filter lacks its scale or its offset");
   return with_type(static_cast<DataType>(words.at(0)), [&]<class T>(T sum) {
     if (codec.kind == Codec::Kind::delta) {
       return transform<T, T>(

@@ -580,6 +580,9 @@ ARGUMENTS = {
     bw.Job.gather: dict(list_of=CALLBACKS),
     bw.Job.repeat: dict(count=ONE_OR_TWO),
     bw.Job.each_window: {},
+    bw.Job.join_windows: dict(kept_of=CALLBACKS, join=CALLBACKS, seam_of=CALLBACKS),
+    bw.Job.scan_windows: dict(value_of=CALLBACKS, initial=ONE_OR_TWO, combine=(max, min), receive=CALLBACKS),
+    bw.Job.write_windows: dict(table=(dict(a="f8", b="f8"), dict(b="f8", a="f8")), rows_of=CALLBACKS),
     bw.Job.repeat_while: dict(again=CALLBACKS),
     bw.Job.when: dict(holds=CALLBACKS),
     bw.Job.every: dict(period=ONE_OR_TWO),
@@ -605,7 +608,7 @@ ARGUMENTS = {
 }
 # These change no answer; or they are the census, which is a command, and the functions that start no job.
 WITHOUT_STEPS = {"block_memory", "leave_out_of_fingerprint", "like", "name_steps", "placement_hints", "record_settings",
-                 "run", "self_contained", "arguments", "census", "faces_to_cells", "open"}
+                 "run", "self_contained", "slide", "arguments", "census", "faces_to_cells", "open"}
 
 
 def test_every_argument_of_every_step_has_a_case():
@@ -639,6 +642,15 @@ def identity_with(function, arguments):
     with pytest.raises(Launched) as launched:
         if "." not in function.__qualname__:
             function(*listed, **keywords)
+        if function in (bw.Job.join_windows, bw.Job.scan_windows, bw.Job.write_windows):
+            job = bw.Job(blocks=(5, 2), windows=bw.Windows())
+            job.load(lambda: 0, rereadable=True)
+            with job.slide():
+                job.each(abs)
+            if function is not bw.Job.join_windows:
+                job.join_windows(abs, list)
+            function(job, *listed, **keywords)
+            job.run()
         job = bw.Job(CUBE.sizes, blocks=(1, 2, 2), ghost=int(function is bw.Job.swap_ghosts))
         if function is not bw.Job.load:
             job.load(lambda: 0)

@@ -83,7 +83,7 @@ job.run()""")
 
 
 def test_nor_does_a_census_count_it_twice(jobs):
-    write(jobs, 'bw.census(synthetic=(4000, 1, 256, 256), output="e.csv")')
+    write(jobs, 'bw.census(synthetic=(4000, 100, 256, 256), output="e.csv")')
     launcher = start(jobs, "--commit 1000000 --dir job")
     launcher.wait_for(lambda status: status["state"] == "running" and status["round"] > 0)
     census, = map(int, pathlib.Path("/proc/{0}/task/{0}/children".format(launcher.process.pid)).read_text().split())

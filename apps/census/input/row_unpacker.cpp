@@ -91,7 +91,8 @@ void unpack_any(const Rule& rule, Plane stored, std::int64_t count, float* out) 
   count >= vector_lanes ? note_by(floats) : note_by(hn::CappedTag<float, 1>());
 }
 
-#if HWY_TARGET != HWY_SCALAR
+// Emulated vectors narrow a huge float64 to the largest float32, and not to infinity.
+#if HWY_TARGET != HWY_SCALAR && HWY_TARGET != HWY_EMU128
 
 template <bool Swapped, class Tag>
 HWY_INLINE hn::Vec<Tag> load(Tag cells, const std::byte* stored) {
@@ -259,7 +260,7 @@ RowUnpacker::Kernel kernel_for(Rule& rule) {
 #endif
 
 RowUnpacker::Kernel choose_kernel([[maybe_unused]] Rule& rule) {
-#if HWY_TARGET != HWY_SCALAR
+#if HWY_TARGET != HWY_SCALAR && HWY_TARGET != HWY_EMU128
   using enum bw::DataType;
   const bw::Encoding& encoding = *rule.encoding;
   if (encoding.type() == float32 && encoding.scale == 1 && encoding.offset == 0)
