@@ -71,3 +71,8 @@ A wrong guess: the large catalog at first seemed to differ from the release's, i
 This takes about ten minutes. `BLOCKWORK_TRUTH` may name the `blockwork` of an earlier release.
 
     tests/soak/promises.sh --seed 880000 --seconds 480 --jobs 8 --workloads "sliding,sliding,long census" --sizes 3,4,5,6,4,8,5 --fault-seconds 20
+
+## Repeated after the fixes
+The campaign ran again at 32112a3a, from seed 880000: 74 trials met 864 faults. It kept 58 promises, and reported one breach, of promise 93 in seed 880013.
+That catalog differed from the undisturbed one in last digits, as in a latitude of -5.7e-15 for -5.8e-15. The checker was wrong: it made its undisturbed catalog with the default
+blocks, and the bytes are promised only for the same blocks. With those, version 0.1.0 gives every digit of the trial's catalog. The checker now passes them on. The campaign was not run again after that.

@@ -50,8 +50,9 @@ Codec scaling_filter(DataType type, DataType stored, double scale, double offset
 std::size_t undo_number_filter(const Codec& codec, std::span<const std::byte> in,
                                std::span<std::byte> out) {
   const std::vector<std::uint32_t>& words = codec.parameters;
-  if (codec.kind != Codec::Kind::delta && words.size() < 6)
-    throw Malformed("a filter lacks its scale or its offset");
+  if (words.size() < (codec.kind == Codec::Kind::delta ? 1U : 6U) ||
+      words[0] > static_cast<std::uint32_t>(DataType::uint64))
+    throw Malformed("a filter on numbers has the wrong parameters");
   return with_type(static_cast<DataType>(words.at(0)), [&]<class T>(T sum) {
     if (codec.kind == Codec::Kind::delta) {
       return transform<T, T>(

@@ -109,22 +109,23 @@ def without_dates(catalog):
 
 
 @functools.cache
-def undisturbed(folder, smooth):
+def undisturbed(folder, smooth, blocks):
     """The catalog and the labels from one machine, of the build that BLOCKWORK_TRUTH names, or else of this one."""
     subprocess.run([os.environ.get("BLOCKWORK_TRUTH", BLOCKWORK), "census", folder / "old.nc", f"--smooth={smooth}",
                     "-o", folder / "true.csv", "--labels", folder / "true.nc", "--dir", folder / "true",
-                    "--processes=2"], check=True, capture_output=True)
+                    "--processes=2", blocks], check=True, capture_output=True)
     return without_dates((folder / "true.csv").read_text()), labels_in(folder / "true.nc")
 
 
 def check(record):
+    blocks = record.plan.get("layout", ["--blocks=4,1,2,2"])[0]  # which decide the last bits of the sums
     for event in record.of("output"):
         if event["which"] == "field":
             labels = event.get("content", labels_in(record.folder / "seen" / event["copy"]))
-            if not np.array_equal(labels, undisturbed(record.folder, record.plan["smooth"])[1]):
+            if not np.array_equal(labels, undisturbed(record.folder, record.plan["smooth"], blocks)[1]):
                 yield 93, f"the labels {event['place']} are not those of an undisturbed run: {str(labels):.200}"
         elif record.plan.get("slides") and event["copy"].endswith(".csv") and without_dates(catalog_in(
-                record.folder, event)) != undisturbed(record.folder, record.plan["smooth"])[0]:
+                record.folder, event)) != undisturbed(record.folder, record.plan["smooth"], blocks)[0]:
             yield 93, f"the catalog {event['place']} has not the bytes of an undisturbed run"
         elif (ocean := ocean_of(record.folder, record.plan["smooth"], catalog_in(record.folder, event))) != "old":
             yield 93, f"the catalog {event['place']} is {ocean}"
