@@ -57,10 +57,12 @@ class GeostrophicReader : public ConvertingReader {
     apply_mask(wide, cells);
     to_metres(cells + 1, wide.columns - 2, model().fields[0].scale, model().zero_is_land);
     for (const auto& [rect, metrics] : stretches_) {
-      if (!rect.has_row(wide.first_row)) continue;
-      const std::uint8_t* const usable = metrics.at(wide.first_row - rect.first_row, 0).usable;
-      prefetch(reinterpret_cast<const std::byte*>(usable) + metrics.row_bytes, rect.columns);
-      mark_unusable(usable, rect.columns, cells + (rect.first_column - wide.first_column));
+      const Rect part = rect.intersect(wide);  // A patch for a neighbor is narrower than the reach.
+      if (!rect.has_row(wide.first_row) || part.columns <= 0) continue;
+      const std::uint8_t* const usable = metrics.at(wide.first_row - rect.first_row, 0).usable +
+                                         (part.first_column - rect.first_column);
+      prefetch(reinterpret_cast<const std::byte*>(usable) + metrics.row_bytes, part.columns);
+      mark_unusable(usable, part.columns, cells + (part.first_column - wide.first_column));
     }
   }
 
