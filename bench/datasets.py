@@ -32,7 +32,7 @@ ENERGY = """
 import operator, sys, blockwork as bw, xarray as xr
 how, pattern = bw.arguments()
 if how == "xarray":
-    from blockwork import _xarray
+    from blockwork._reading import _xarray
     _xarray.Files.add = lambda files, sources: None
 data = bw.open(pattern) if how == "bw.open" else xr.open_mfdataset(pattern)
 u, v = data["u"], data["v"]

@@ -8,7 +8,7 @@ import sys
 from pathlib import Path
 
 # Each may use only those before it.
-LAYERS = ["core", "layout", "protocol", "storage", "transport", "runtime", "launcher", "check", "api"]
+LAYERS = ["core", "layout", "protocol", "storage", "transport", "runtime", "job", "status", "launcher", "check", "api"]
 
 # libs/base/ is open to the engine and to the libraries, and uses neither.
 BASE = "base"
@@ -61,15 +61,16 @@ def objection(path, header):
 
 
 def imported_by(file):
-    """The package's modules that it imports, also inside a function or only for annotations."""
+    """The package's modules that it imports, also inside a function or only for annotations. No two have one name."""
     for node in ast.walk(ast.parse(file.read_text())):
-        if isinstance(node, ast.ImportFrom) and node.level == 1:
-            yield from [node.module] if node.module else (alias.name for alias in node.names)
+        if isinstance(node, ast.ImportFrom) and node.level:
+            source = file.parents[node.level - 1].joinpath(*(node.module or "").split("."))
+            yield from (alias.name for alias in node.names) if source.is_dir() else [source.name]
 
 
 def circles(package):
     try:
-        graphlib.TopologicalSorter({file.stem: set(imported_by(file)) for file in package.glob("*.py")}).prepare()
+        graphlib.TopologicalSorter({file.stem: set(imported_by(file)) for file in package.rglob("*.py")}).prepare()
     except graphlib.CycleError as error:
         yield f"{package}: a circle of imports: {' imports '.join(reversed(error.args[1]))}"
 

@@ -5,10 +5,10 @@
 
 #include "commands.hpp"
 #include "core/linux.hpp"
+#include "job/program_dir.hpp"
 #include "launcher/gate.hpp"
-#include "launcher/program_dir.hpp"
 #include "launcher/sequence_dir.hpp"
-#include "launcher/status.hpp"
+#include "status/status.hpp"
 #include "storage/permissions.hpp"
 
 namespace command {

@@ -9,16 +9,16 @@
 #include <thread>
 
 #include "commands.hpp"
+#include "job/stop_signals.hpp"
 #include "launcher/delivery.hpp"
 #include "launcher/gate.hpp"
-#include "launcher/health_news.hpp"
 #include "launcher/printing.hpp"
 #include "launcher/resumption.hpp"
 #include "launcher/sequence_dir.hpp"
-#include "launcher/stop_signals.hpp"
 #include "protocol/timeouts.hpp"
 #include "runtime/words.hpp"
 #include "slurm_dir.hpp"
+#include "status/health_news.hpp"
 #include "step_outputs.hpp"
 #include "storage/permissions.hpp"
 #include "storage/store/run_mark.hpp"

@@ -4,7 +4,7 @@
 // fingerprint does not see all that a program reads, so a job is resumed only if the user has asked
 // for that, or Slurm has requeued it.
 
-#include "launcher/job_dir.hpp"
+#include "job/job_dir.hpp"
 #include "slurm_nodes.hpp"
 
 namespace command {

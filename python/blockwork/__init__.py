@@ -4,22 +4,22 @@
 # conda's, could no longer import `ssl`.
 import ssl as _ssl  # noqa: F401
 
-from ._block import Answer, Block, Merged, PlanContext, Outbox, RoutedOutbox
-from ._census import census
-from ._datasets import Dataset, Variable, open
+from ._plans._block import Answer, Block, Merged, PlanContext, Outbox, RoutedOutbox
+from ._eddies._census import census
+from ._reading._datasets import Dataset, Variable, open
 from ._engine import Links
 from ._errors import BadInput, JobFailed
-from ._grid import Grid, Windows
-from ._job import Job
-from ._label import label
-from ._model_grids import CurvilinearGrid, ModelGrid, faces_to_cells
-from ._options import arguments
-from ._outputs import Table
-from ._overlap import map_overlap
-from ._particles import advect
-from ._persistence import persistence
-from ._result import Result
-from ._statistics import histogram, quantile, reduce, top
+from ._plans._grid import Grid, Windows
+from ._plans._job import Job
+from ._calls._label import label
+from ._reading._model_grids import CurvilinearGrid, ModelGrid, faces_to_cells
+from ._launching._options import arguments
+from ._writing._outputs import Table
+from ._calls._overlap import map_overlap
+from ._calls._particles import advect
+from ._calls._persistence import persistence
+from ._plans._result import Result
+from ._calls._statistics import histogram, quantile, reduce, top
 
 __all__ = [
     "Answer", "BadInput", "Block", "Grid", "Job", "JobFailed", "Links", "Merged", "PlanContext", "Outbox",

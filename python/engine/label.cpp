@@ -1,4 +1,4 @@
-// bw::label as steps of a Python job. blockwork/_label_step.py checks the arguments.
+// bw::label as steps of a Python job. blockwork/_plans/_label_step.py checks the arguments.
 
 #include <nanobind/stl/array.h>
 #include <nanobind/stl/optional.h>

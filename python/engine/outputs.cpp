@@ -1,4 +1,4 @@
-// Tables and fields. blockwork/_outputs.py makes their values into contiguous arrays.
+// Tables and fields. blockwork/_writing/_outputs.py makes their values into contiguous arrays.
 
 #include <nanobind/stl/map.h>
 #include <nanobind/stl/optional.h>

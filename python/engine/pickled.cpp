@@ -19,7 +19,8 @@ std::span<const Real> floats_in(const Part& part) {
 }
 
 void write_split(nb::handle object, bw::Writer& out) {
-  static const nb::handle split_floats = function_in("blockwork._pickling", "split_floats");
+  static const nb::handle split_floats =
+      function_in("blockwork._workers._pickling", "split_floats");
   const Parts parts = parts_from(call_back(split_floats, object));
   out(parts.at(0), floats_in<float>(parts.at(1)), floats_in<double>(parts.at(2)));
 }
@@ -56,8 +57,8 @@ nb::list owners_of(const Parts& parts) {
 // A value is measured and then at once written. Both must see the same pickle, and one is enough.
 void write_pickle(nb::handle object, Views views, bw::Writer& out) {
   if (out.splits_floats()) return write_split(object, out);
-  static const nb::handle pack_state = function_in("blockwork._state", "pack");
-  static const nb::handle pack = function_in("blockwork._pickling", "pack");
+  static const nb::handle pack_state = function_in("blockwork._workers._state", "pack");
+  static const nb::handle pack = function_in("blockwork._workers._pickling", "pack");
   if (out.only_measures() || measured.object != object.ptr()) {
     measured = {object.ptr(),
                 parts_from(call_back(views == Views::kept ? pack_state : pack, object))};
@@ -67,8 +68,8 @@ void write_pickle(nb::handle object, Views views, bw::Writer& out) {
 }
 
 nb::object read_pickle(Views views, bw::Reader& in) {
-  static const nb::handle unpack_state = function_in("blockwork._state", "unpack");
-  static const nb::handle unpack = function_in("blockwork._pickling", "unpack");
+  static const nb::handle unpack_state = function_in("blockwork._workers._state", "unpack");
+  static const nb::handle unpack = function_in("blockwork._workers._pickling", "unpack");
   Parts parts;
   in(parts);
   return call_back(views == Views::kept ? unpack_state : unpack, owners_of(parts));

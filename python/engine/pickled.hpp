@@ -1,7 +1,8 @@
 #pragma once
 
-// Python objects as values that bw::Writer and bw::Reader understand. blockwork/_pickling.py splits
-// an object into parts, most of them the memory of arrays, which is copied once in each direction.
+// Python objects as values that bw::Writer and bw::Reader understand.
+// blockwork/_workers/_pickling.py splits an object into parts, most of them the memory of arrays,
+// which is copied once in each direction.
 
 #include <nanobind/nanobind.h>
 

@@ -119,7 +119,7 @@ class ReferenceCounts {
 
   // An array shows the collector neither its base nor its elements.
   void add_referents_of_array(nb::handle array) {
-    static const nb::handle objects_in = function_in("blockwork._pickling", "objects_in");
+    static const nb::handle objects_in = function_in("blockwork._workers._pickling", "objects_in");
     const nb::object base = array.attr("base");
     if (is_buffer(base.ptr()) || is_record(base.ptr())) return add(base.ptr());
     if (PyMemoryView_Check(base.ptr())) {  // as from np.frombuffer
@@ -178,7 +178,8 @@ void State::set(nb::object object) {
 }
 
 void State::unshare() {
-  static const nb::handle as_if_restored = function_in("blockwork._pickling", "as_if_restored");
+  static const nb::handle as_if_restored =
+      function_in("blockwork._workers._pickling", "as_if_restored");
   forget_measured_pickle();
   // Let go of only now, so that no other object of the state can have one of their addresses.
   std::vector<PyObject*> excused;

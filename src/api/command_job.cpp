@@ -1,8 +1,8 @@
 #include <blockwork/detail/command_job.hpp>
 #include <cstring>
 
-#include "launcher/program_dir.hpp"
-#include "launcher/stop_signals.hpp"
+#include "job/program_dir.hpp"
+#include "job/stop_signals.hpp"
 #include "storage/permissions.hpp"
 
 namespace bw {

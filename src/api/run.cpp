@@ -8,13 +8,13 @@
 #include <map>
 
 #include "check/check.hpp"
-#include "launcher/failed_start.hpp"
+#include "job/failed_start.hpp"
+#include "job/printed_text.hpp"
+#include "job/stop_signals.hpp"
 #include "launcher/job_sequence.hpp"
 #include "launcher/launch.hpp"
-#include "launcher/printed_text.hpp"
 #include "launcher/printing.hpp"
 #include "launcher/second_plan.hpp"
-#include "launcher/stop_signals.hpp"
 #include "runtime/system.hpp"
 
 namespace bw {

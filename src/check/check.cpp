@@ -5,9 +5,9 @@
 #include <blockwork/detail/callbacks.hpp>
 
 #include "check/algebra.hpp"
-#include "launcher/job_dir.hpp"
+#include "job/job_dir.hpp"
+#include "job/stop_signals.hpp"
 #include "launcher/launch.hpp"
-#include "launcher/stop_signals.hpp"
 #include "protocol/plan_checks.hpp"
 #include "storage/permissions.hpp"
 

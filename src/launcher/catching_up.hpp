@@ -10,7 +10,7 @@
 #include <functional>
 #include <thread>
 
-#include "launcher/lease_keeper.hpp"
+#include "job/lease_keeper.hpp"
 #include "launcher/sequence_dir.hpp"
 
 namespace bw {

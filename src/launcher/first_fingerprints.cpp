@@ -6,7 +6,7 @@
 #include <ranges>
 
 #include "core/hash.hpp"
-#include "launcher/earlier_output.hpp"
+#include "job/earlier_output.hpp"
 #include "launcher/gate.hpp"
 #include "launcher/input_note.hpp"
 #include "runtime/fingerprint.hpp"

@@ -2,8 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "job/ledger_client.hpp"
 #include "launcher/delivery.hpp"
-#include "launcher/ledger_client.hpp"
 #include "launcher/sequence_dir.hpp"
 #include "protocol/launches.hpp"
 

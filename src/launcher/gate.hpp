@@ -4,7 +4,7 @@
 // is closed, or on the analyst's word. Its ticket says which launch it belongs to. What a process
 // may do in a job that is running is decided in protocol/launches.hpp.
 
-#include "launcher/job_dir.hpp"
+#include "job/job_dir.hpp"
 
 namespace bw {
 

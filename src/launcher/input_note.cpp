@@ -8,9 +8,9 @@
 #include <set>
 
 #include "base/deadline.hpp"
+#include "job/program_dir.hpp"
+#include "job/stop_signals.hpp"
 #include "launcher/gate.hpp"
-#include "launcher/program_dir.hpp"
-#include "launcher/stop_signals.hpp"
 #include "objects/client.hpp"
 #include "storage/ledger/checked_value.hpp"
 

@@ -8,8 +8,8 @@
 // has a hash only of input that was seen to be unchanged after the job's machines had ended, and
 // each launch drops the hashes before it starts any.
 
-#include "launcher/earlier_output.hpp"
-#include "launcher/job_dir.hpp"
+#include "job/earlier_output.hpp"
+#include "job/job_dir.hpp"
 
 namespace bw {
 

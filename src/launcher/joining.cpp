@@ -1,7 +1,7 @@
 #include "launcher/joining.hpp"
 
-#include "launcher/status.hpp"
 #include "runtime/machine/greeter.hpp"
+#include "status/status.hpp"
 #include "storage/ledger/blocking_ledger.hpp"
 
 namespace bw {

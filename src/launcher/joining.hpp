@@ -3,7 +3,7 @@
 // What a machine under `blockwork node` learns before its node exists. The machines that `--peers`
 // names ask the ledger, and the others ask one of those. See journal/joining-through-peers.md.
 
-#include "launcher/job_dir.hpp"
+#include "job/job_dir.hpp"
 #include "storage/ledger/registers.hpp"
 
 namespace bw {

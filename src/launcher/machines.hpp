@@ -3,9 +3,9 @@
 #include <poll.h>
 #include <unistd.h>
 
-#include "launcher/profile.hpp"
 #include "runtime/descendants.hpp"
 #include "runtime/machine/node_process.hpp"
+#include "status/profile.hpp"
 
 namespace bw {
 

@@ -7,8 +7,8 @@
 #include <sstream>
 
 #include "core/linux.hpp"
+#include "job/program_dir.hpp"
 #include "launcher/gate.hpp"
-#include "launcher/program_dir.hpp"
 
 namespace bw {
 namespace {

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "launcher/job_dir.hpp"
+#include "job/job_dir.hpp"
 
 namespace bw {
 

@@ -5,8 +5,8 @@
 #include <mutex>
 #include <thread>
 
+#include "job/program_dir.hpp"
 #include "launcher/joining.hpp"
-#include "launcher/program_dir.hpp"
 #include "protocol/timeouts.hpp"
 #include "runtime/memory.hpp"
 #include "storage/ledger/blocking_ledger.hpp"

@@ -2,7 +2,7 @@
 
 #include <blockwork/options.hpp>
 
-#include "launcher/job_dir.hpp"
+#include "job/job_dir.hpp"
 #include "storage/ledger/registers.hpp"
 
 namespace bw {

@@ -5,14 +5,14 @@
 
 #include <thread>
 
+#include "job/stop_signals.hpp"
 #include "launcher/delivery.hpp"
 #include "launcher/gate.hpp"
 #include "launcher/joining.hpp"
 #include "launcher/sequence_dir.hpp"
-#include "launcher/status.hpp"
-#include "launcher/stop_signals.hpp"
 #include "protocol/timeouts.hpp"
 #include "protocol/window_schedules.hpp"
+#include "status/status.hpp"
 #include "storage/ledger/registers.hpp"
 #include "storage/store/run_mark.hpp"
 #include "storage/store/save_marks.hpp"

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "launcher/ledger_client.hpp"
+#include "job/ledger_client.hpp"
 #include "launcher/prepare.hpp"
 
 namespace bw {

@@ -22,8 +22,8 @@
 
 #include <set>
 
-#include "launcher/earlier_output.hpp"
-#include "launcher/job_dir.hpp"
+#include "job/earlier_output.hpp"
+#include "job/job_dir.hpp"
 #include "launcher/leader_guard.hpp"
 #include "protocol/role_lease.hpp"
 

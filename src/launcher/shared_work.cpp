@@ -5,8 +5,8 @@
 #include <blockwork/block.hpp>
 #include <thread>
 
+#include "job/lease_keeper.hpp"
 #include "launcher/joining.hpp"
-#include "launcher/lease_keeper.hpp"
 #include "runtime/fingerprint.hpp"
 #include "storage/ledger/blocking_ledger.hpp"
 

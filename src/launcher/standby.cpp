@@ -2,10 +2,10 @@
 
 #include <thread>
 
+#include "job/ledger_client.hpp"
+#include "job/stop_signals.hpp"
 #include "launcher/delivery.hpp"
 #include "launcher/joining.hpp"
-#include "launcher/ledger_client.hpp"
-#include "launcher/stop_signals.hpp"
 #include "launcher/watch.hpp"
 #include "storage/ledger/registers.hpp"
 

@@ -4,7 +4,7 @@
 // keep a second launcher out. But that is a fault of one machine, and no mistake of the user's. So
 // it stands by while the others work.
 
-#include "launcher/program_dir.hpp"
+#include "job/program_dir.hpp"
 #include "protocol/publishing/attempts.hpp"
 
 namespace bw {

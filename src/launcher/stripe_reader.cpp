@@ -2,7 +2,7 @@
 
 #include <blockwork/errors.hpp>
 
-#include "launcher/lease_keeper.hpp"
+#include "job/lease_keeper.hpp"
 #include "launcher/messenger.hpp"
 
 namespace bw {

@@ -2,9 +2,9 @@
 
 #include <fmt/format.h>
 
-#include "launcher/lease_keeper.hpp"
+#include "job/lease_keeper.hpp"
+#include "job/stop_signals.hpp"
 #include "launcher/messenger.hpp"
-#include "launcher/stop_signals.hpp"
 #include "protocol/publishing/onlooker.hpp"
 #include "storage/ledger/registers.hpp"
 

@@ -2,7 +2,7 @@
 
 // What a publisher does while the next piece of a stripe does not come.
 
-#include "launcher/lease_keeper.hpp"
+#include "job/lease_keeper.hpp"
 #include "launcher/output_files.hpp"
 #include "launcher/prepare.hpp"
 

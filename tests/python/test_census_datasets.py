@@ -14,7 +14,7 @@ import xarray as xr
 from harness import ROOT
 
 import blockwork as bw
-from blockwork._census_in_place import files_of
+from blockwork._eddies._census_in_place import files_of
 
 sys.path.append(str(ROOT / "reference"))
 import grid_fields  # noqa: E402

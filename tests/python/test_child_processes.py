@@ -65,7 +65,7 @@ def test_a_job_that_reads_remote_data_still_saves_when_every_process_gets_sigter
     job = jobs.spawn([sys.executable, script("""
 import os, time
 import blockwork as bw
-from blockwork._reader_process import ReaderProcess
+from blockwork._reading._reader_process import ReaderProcess
 reader = ReaderProcess()
 def read(number):
     open(f"reader-{reader.call('the input', os.getpid)}", "w").close()

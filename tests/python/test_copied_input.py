@@ -9,8 +9,8 @@ import blockwork as bw
 import pytest
 import xarray as xr
 import zarr
-from blockwork import _census_copy
-from blockwork._watching import Watch
+from blockwork._eddies import _census_copy
+from blockwork._reading._watching import Watch
 from changing_input import add_ten, currents, in_a_folder_of_its_own, out_of_sight  # noqa: F401
 from web_server import serving
 
@@ -90,7 +90,7 @@ def test_it_is_watched_beside_a_cluster_of_dask_too(script):
     currents()
     job = script("""
         import os, distributed, xarray as xr, blockwork as bw
-        from blockwork._census_copy import Description
+        from blockwork._eddies._census_copy import Description
 
         def write(self, folder, with_fields=True, plain=Description.write):
             os.rename("a.zarr", "away" if with_fields else "a.zarr")
@@ -134,7 +134,7 @@ def test_a_remote_dataset_is_watched_while_the_census_copies_it(tmp_path, script
     os.remove("a.zarr/u/c/2/0/0")
     job = script("""
         import contextlib, os, sys, xarray as xr, zarr, blockwork as bw
-        from blockwork._census_copy import Description
+        from blockwork._eddies._census_copy import Description
 
         def write(self, folder, with_fields=True, plain=Description.write):
             fault = with_fields and sys.argv[2]
@@ -165,7 +165,7 @@ def test_a_store_may_grow_while_the_census_copies_it(tmp_path, script, is_remote
     sea.where(sea.x >= 10).chunk(time=days_in_a_chunk, x=10).to_zarr("a.zarr", mode="w")
     job = script(f"""
         import sys, xarray as xr, zarr, blockwork as bw
-        from blockwork._census_copy import Description
+        from blockwork._eddies._census_copy import Description
 
         def append():
             global u
@@ -224,7 +224,7 @@ def test_a_store_that_only_fsspec_reads_is_copied_as_it_was_opened(tmp_path, scr
     currents()
     job = script(f"""
         import os, shutil, sys, xarray as xr, zarr, blockwork as bw
-        from blockwork._census_copy import Description
+        from blockwork._eddies._census_copy import Description
 
         def write(self, folder, with_fields=True, plain=Description.write):
             if with_fields:

@@ -8,7 +8,7 @@ import pytest
 
 import blockwork as bw
 
-MODULES = [importlib.import_module(f"blockwork.{module.name}") for module in pkgutil.iter_modules(bw.__path__)]
+MODULES = [importlib.import_module(module.name) for module in pkgutil.walk_packages(bw.__path__, "blockwork.")]
 EXAMPLES = {found.name: found for module in MODULES if module.__file__.endswith(".py")
             for found in doctest.DocTestFinder().find(module) if found.examples}
 
@@ -16,6 +16,6 @@ EXAMPLES = {found.name: found for module in MODULES if module.__file__.endswith(
 @pytest.mark.parametrize("name", sorted(EXAMPLES))
 def test_an_example_gives_what_it_shows(monkeypatch, tmp_path, name):
     monkeypatch.chdir(tmp_path)
-    monkeypatch.setattr(bw._options, "_is_script", lambda: True)
+    monkeypatch.setattr(bw._launching._options, "_is_script", lambda: True)
     monkeypatch.setattr("sys.argv", ["example.py", "--processes", "2"])
     assert doctest.DocTestRunner(verbose=False).run(EXAMPLES[name]).failed == 0

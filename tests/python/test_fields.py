@@ -8,10 +8,10 @@ import pytest
 import xarray as xr
 
 import blockwork as bw
-from blockwork._input import Input
-from blockwork._library import LibraryCall
-from blockwork._matching import Fields
-from blockwork._sources import BroadcastReader
+from blockwork._reading._input import Input
+from blockwork._calls._library import LibraryCall
+from blockwork._calls._matching import Fields
+from blockwork._plans._sources import BroadcastReader
 
 DIMS = ("time", "lat", "lon")
 

@@ -22,7 +22,7 @@ import zarr
 from scipy import stats
 
 import blockwork as bw
-from blockwork._digest import digest_of
+from blockwork._fingerprint._digest import digest_of
 
 PRELUDE = """
 import argparse, collections, dataclasses, datetime, functools, json, logging, pathlib, sys, threading, time, uuid
@@ -49,7 +49,7 @@ class Limits:
     top = n
 
 def described(value):
-    digest = bw._digest.Digest()
+    digest = bw._fingerprint._digest.Digest()
     return [digest.of(value), *digest.uncompared]
 
 def helper(cells): return cells > n
@@ -371,7 +371,7 @@ def test_the_order_in_which_a_zarr_store_is_listed_counts_unless_it_is_chance(tm
     both = [prepared(xr.open_zarr(tmp_path / "a.zarr", consolidated=consolidated)[list(names)])
             for names in ("uv", "vu")]
 
-    digests = [bw._digest.Digest() for _ in both]
+    digests = [bw._fingerprint._digest.Digest() for _ in both]
     assert len({digest.of(one) for digest, one in zip(digests, both)}) == 1 + consolidated
     assert bool(digests[0].uncompared) != consolidated
 
@@ -414,7 +414,7 @@ def writable(kind, path):
 
 @pytest.mark.parametrize("kind, is_recent", [("zarr", True), ("memmap", True), ("memmap", False)])
 def test_an_array_that_is_open_for_writing_counts_unless_it_is_assigned_to(tmp_path, monkeypatch, kind, is_recent):
-    monkeypatch.setattr(bw._identity, "is_recent", lambda path: is_recent)
+    monkeypatch.setattr(bw._fingerprint._identity, "is_recent", lambda path: is_recent)
     source, target = (writable(kind, tmp_path / name) for name in ("source", "target"))
 
     def copy(_):
@@ -457,7 +457,7 @@ def test_an_array_that_is_both_read_and_assigned_to_is_refused(tmp_path, kind):
     ("zarr", "cells[:] = cells.fill_value + 5"), ("zarr", "cells[:] = cells.attrs.get('gain', 5)"),
     ("zarr", "cells[:] = 5; cells.attrs['done'] = True")])
 def test_an_array_whose_cells_are_only_assigned_to_is_no_input(tmp_path, monkeypatch, kind, statement):
-    monkeypatch.setattr(bw._identity, "is_recent", lambda path: False)
+    monkeypatch.setattr(bw._fingerprint._identity, "is_recent", lambda path: False)
     exec(f"def store(_): {statement}", names := dict(np=np, cells=writable(kind, tmp_path / "cells")))
 
     def fingerprint(name):
@@ -474,7 +474,7 @@ def test_an_array_whose_cells_are_only_assigned_to_is_no_input(tmp_path, monkeyp
     "both['out'][:] = source[:]", "outs[0][:] = source", "np.add(source, 0, out=out[:])",
     "(lambda to: to.fill(source[0]))(out)"])
 def test_a_map_that_is_filled_in_any_other_way_is_no_input_once_it_is_left_out(tmp_path, monkeypatch, statement):
-    monkeypatch.setattr(bw._identity, "is_recent", lambda path: False)
+    monkeypatch.setattr(bw._fingerprint._identity, "is_recent", lambda path: False)
     source, out = (writable("memmap", tmp_path / name) for name in ("source", "out"))
     exec(f"def put(to, values): to[:] = values\ndef pass_on(a, b): put(b, a)\ndef store(_): {statement}",
          names := dict(np=np, source=source, out=out, outs=[out], both=dict(out=out)))

@@ -198,7 +198,7 @@ def test_a_mask_survives_what_is_computed_before_the_job(derive):
 
 
 def test_and_an_untested_version_of_xarray(monkeypatch):
-    monkeypatch.setattr("blockwork._xarray.Files.view_of", lambda self, source: None)
+    monkeypatch.setattr("blockwork._reading._xarray.Files.view_of", lambda self, source: None)
     assert bw.reduce(xr.DataArray(masked_without_saying_so()), "count", processes=1).item() == 5
 
 

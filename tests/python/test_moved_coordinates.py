@@ -13,8 +13,8 @@ import pandas as pd
 import pytest
 import xarray as xr
 import zarr
-from blockwork import _age
-from blockwork._xarray import Files
+from blockwork._reading import _age
+from blockwork._reading._xarray import Files
 from changing_input import currents, forecast, in_a_folder_of_its_own, in_form  # noqa: F401
 from harness import wait_until
 from web_server import serving

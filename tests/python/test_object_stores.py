@@ -87,7 +87,7 @@ def analyse(s3, tmp_path, monkeypatch):
         monkeypatch.delenv(name)
     start = f"""
         import os, fsspec, numpy as np, obstore.store, s3fs, xarray as xr, zarr, blockwork as bw
-        from blockwork import _reader_process
+        from blockwork._reading import _reader_process
         _reader_process.ReaderProcess.call = None  # which is the slow route
         endpoint, key, secret = {s3.endpoint!r}, os.environ["KEY"], os.environ["SECRET"]
         options = dict(key=key, secret=secret, client_kwargs=dict(endpoint_url=endpoint))

@@ -13,7 +13,8 @@ import dask.array
 import numpy as np
 import pytest
 import xarray as xr
-from blockwork import _census_copy, _dask, _opaque
+from blockwork._eddies import _census_copy
+from blockwork._reading import _dask, _opaque
 from changing_input import create, currents, in_a_folder_of_its_own  # noqa: F401
 from harness import BLOCKWORK
 

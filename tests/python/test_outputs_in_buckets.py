@@ -16,7 +16,7 @@ from request_hook import hooked, refusal
 from test_several_jobs import start_nodes
 
 import blockwork as bw
-from blockwork import _read_back
+from blockwork._writing import _read_back
 
 SST = xr.DataArray(np.random.default_rng(1).random((4, 30, 40)), {"y": np.arange(30.)}, ("time", "y", "x"), "sst")
 

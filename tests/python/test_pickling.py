@@ -3,7 +3,7 @@ import pandas as pd
 import pytest
 
 import blockwork as bw
-from blockwork._pickling import as_if_restored, pack
+from blockwork._workers._pickling import as_if_restored, pack
 
 SQUARE = np.arange(36.).reshape(6, 6)
 ARRAYS = [

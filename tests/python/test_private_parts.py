@@ -16,7 +16,7 @@ from harness import ROOT
 from scipy import ndimage
 
 import blockwork as bw
-from blockwork import _age, _versions
+from blockwork._reading import _age, _versions
 
 pytestmark = pytest.mark.filterwarnings("ignore:Consolidated metadata")
 

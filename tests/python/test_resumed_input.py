@@ -47,7 +47,7 @@ def test_a_job_that_reads_a_netcdf_result_in_a_bucket_is_resumed_after_a_kill(jo
 def test_but_not_if_that_result_has_other_cells_by_then(jobs, s3):
     write(jobs, (FROM_A_BUCKET % "block.read(mean)").replace(
         'mean = bw.reduce(cells, "mean", "time", output="s3://bucket/mean.nc")',
-        'mean = bw._read_back.open_dataset("s3://bucket/mean.nc").u'))
+        'mean = bw._writing._read_back.open_dataset("s3://bucket/mean.nc").u'))
 
     def put(value):
         xr.Dataset({"u": ("x", np.full(8, value))}).to_netcdf(jobs.folder / "mean.nc")

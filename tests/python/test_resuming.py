@@ -187,5 +187,5 @@ def test_a_census_of_an_object_that_was_replaced_is_another_job(tmp_path, s3, mo
         s3.put("s3://bucket/ocean.nc", (tmp_path / f"{days}.nc").read_bytes())
         return bw.census("s3://bucket/ocean.nc")
 
-    monkeypatch.setattr(bw._node, "run_command_as_job", lambda identity, *_: identity())
+    monkeypatch.setattr(bw._launching._node, "run_command_as_job", lambda identity, *_: identity())
     assert identity_for(2) == bw.census("s3://bucket/ocean.nc") != identity_for(3)

@@ -329,7 +329,7 @@ while not os.path.exists("end"):
 def test_nor_is_one_waited_for_in_silence_whose_holders_have_left_no_draft(jobs):
     (jobs.folder / "analysis.py").write_text("""
 import os, signal, blockwork as bw
-from blockwork import _census
+from blockwork._eddies import _census
 def die_with_the_result(*arguments, plain=_census._catalog):  # it is published by then, and not yet saved
     if (catalog := plain(*arguments)) is not None and not os.path.exists("spare"):
         os.killpg(0, signal.SIGKILL)
@@ -370,7 +370,7 @@ sys.exit(census.wait())
     (jobs.folder / "stall").chmod(0o700)
     (jobs.folder / "analysis.py").write_text("""
 import os, blockwork as bw
-from blockwork import _census
+from blockwork._eddies import _census
 os.environ["CENSUS"], _census._command = _census._command(), lambda: "./stall"
 print(len(bw.census(synthetic=(2, 1, 64, 64), output="eddies.csv")))
 """)

@@ -366,7 +366,7 @@ def test_a_view_that_compiled_code_has_made_becomes_each_blocks_own_too(run, lib
 
 def test_seeds_that_differ_only_beyond_32_bits_give_other_numbers():
     """Among 65,536 blocks, two would have the same low bits in every other step."""
-    seed = bw._random._seeder_of(generator := np.random.RandomState(1))
+    seed = bw._workers._random._seeder_of(generator := np.random.RandomState(1))
     assert len({seed(one) or generator.rand() for one in (5, 5 + 2**32, 5 + 2**63)}) == 3
 
 

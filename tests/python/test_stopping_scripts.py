@@ -194,7 +194,7 @@ job.run()""")
 def test_sigterm_before_a_census_has_its_handler_names_the_command_that_resumes(jobs, on_nodes):
     write_with_gap(jobs, """
 if os.path.exists("gap"):
-    bw._census._command = lambda: "./slow-start"
+    bw._eddies._census._command = lambda: "./slow-start"
 held("never")
 print(len(bw.census(synthetic=(2, 1, 128, 128))) > 0)""")
     (jobs.folder / "slow-start").write_text("#!/bin/sh\ntouch paused-$PPID\nexec sleep 1000\n")

@@ -14,7 +14,7 @@ import numpy as np
 import pytest
 import xarray as xr
 import zarr
-from blockwork import _retries, _urls
+from blockwork._reading import _retries, _urls
 from changing_input import currents, forecast, in_a_folder_of_its_own  # noqa: F401
 from web_server import serving
 

@@ -7,7 +7,8 @@ from pathlib import Path
 
 import blockwork as bw
 import pytest
-from blockwork import _engine, _reader_process
+from blockwork import _engine
+from blockwork._reading import _reader_process
 from harness import blockwork
 from search_paths import check_search_paths
 
@@ -59,7 +60,7 @@ def test_a_script_may_move_a_finished_job_aside_and_use_its_name_again(tmp_path,
 FORGED_CATALOG = """
     import glob, os, sys, blockwork as bw
 
-    def run_and_forge(*arguments, run=bw._census._run, **keywords):
+    def run_and_forge(*arguments, run=bw._eddies._census._run, **keywords):
         outcome = run(*arguments, **keywords)
         if not output:
             (dir,) = glob.glob("blockwork-*")
@@ -70,7 +71,7 @@ FORGED_CATALOG = """
         os.rename("forged", output or f"{dir}/.blockwork-census.csv")
         return outcome
 
-    output, bw._census._run = os.environ["OUTPUT"] or None, run_and_forge
+    output, bw._eddies._census._run = os.environ["OUTPUT"] or None, run_and_forge
     print(len(bw.census("ocean.nc", output=output, processes=1)))
     """
 
@@ -97,7 +98,7 @@ def test_nor_another_of_the_users_own_that_takes_it_while_it_is_read(tmp_path, m
         return bw.census(synthetic=(2, 1, 200, 200), seed=seed, output=tmp_path / (name + ending), processes=1,
                          dir=next(dirs))
 
-    def swap_and_read(path, read=getattr(bw._census, reader := "_read_csv" if ending == ".csv" else "_read_variables")):
+    def swap_and_read(path, read=getattr(bw._eddies._census, reader := "_read_csv" if ending == ".csv" else "_read_variables")):
         (tmp_path / f"eddies{ending}").rename(tmp_path / "aside")
         (tmp_path / f"other{ending}").rename(tmp_path / f"eddies{ending}")
         return read(path)
@@ -105,18 +106,18 @@ def test_nor_another_of_the_users_own_that_takes_it_while_it_is_read(tmp_path, m
     dirs = (tmp_path / f"job{number}" for number in range(3))
     expected = census(1, "eddies")
     assert not census(2, "other").equals(expected)
-    monkeypatch.setattr(bw._census, reader, swap_and_read)
+    monkeypatch.setattr(bw._eddies._census, reader, swap_and_read)
     assert census(1, "eddies").equals(expected)
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="only root can make a file of another account")
 def test_nor_another_accounts_with_the_same_size_and_time(tmp_path, monkeypatch):
-    def run_and_give_away(*arguments, run=bw._census._run, **keywords):
+    def run_and_give_away(*arguments, run=bw._eddies._census._run, **keywords):
         outcome = run(*arguments, **keywords)
         os.chown("eddies.csv", 65534, -1)
         return outcome
 
     monkeypatch.chdir(tmp_path)
-    monkeypatch.setattr(bw._census, "_run", run_and_give_away)
+    monkeypatch.setattr(bw._eddies._census, "_run", run_and_give_away)
     with pytest.raises(bw.JobFailed, match="has been replaced"):
         bw.census(synthetic=(1, 1, 64, 64), output="eddies.csv", processes=1, dir="job")

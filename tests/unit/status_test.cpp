@@ -1,4 +1,4 @@
-#include "launcher/status.hpp"
+#include "status/status.hpp"
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>

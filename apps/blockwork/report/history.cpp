@@ -5,8 +5,8 @@
 #include <set>
 #include <sstream>
 
-#include "launcher/status.hpp"
 #include "runtime/machine/event_log.hpp"
+#include "status/status.hpp"
 
 namespace report {
 namespace {

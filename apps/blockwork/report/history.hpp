@@ -4,7 +4,7 @@
 
 #include <nlohmann/json.hpp>
 
-#include "launcher/profile.hpp"
+#include "status/profile.hpp"
 
 namespace report {
 

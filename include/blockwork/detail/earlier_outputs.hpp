@@ -1,7 +1,7 @@
 #pragma once
 
 // What the engine needs from others, to know an output that a resume has written again for the one
-// that a later job has read. See src/launcher/earlier_output.hpp.
+// that a later job has read. See src/job/earlier_output.hpp.
 
 #include <blockwork/bytes.hpp>
 #include <blockwork/input.hpp>

@@ -51,7 +51,7 @@ void Destination::refuse_if_in_store(const std::string& folder) const {
 
 // A NetCDF file holds its chunks in the order in which they came. A resume that writes it again
 // must give the same bytes, or a later job would take it for other input
-// (launcher/earlier_output.hpp).
+// (job/earlier_output.hpp).
 std::size_t Destination::writing_threads() const {
   return format_ == Format::netcdf && !is_in_bucket() ? 1 : area_->threads();
 }

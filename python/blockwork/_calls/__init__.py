@@ -1,0 +1,1 @@
+"""The calls of the analysis library, each of which is a whole job."""

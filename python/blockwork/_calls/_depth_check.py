@@ -1,0 +1,345 @@
+"""Tests whether the function of `map_overlap` looks further than its `depth`.
+
+A smaller or larger block with its own halo is as good a block as any, so the function must give it the same values.
+Every block tries both. Only the whole field could prove that none would differ.
+"""
+
+import contextlib
+import functools
+import math
+import warnings
+from collections.abc import Callable, Iterator, Sequence
+
+import numpy as np
+
+from .._plans import _fields
+from .._plans._grid import Grid
+
+Box = list[range]  # the cells along each axis, without the halo
+Read = Callable[[Box], list[np.ndarray]]  # new arrays, with the halo
+
+_MAX_ROUNDING = 1e-4  # of the largest value; a running sum in float32 depends that much on where it starts
+_ROUNDING_PER_NUDGE = 30
+# On doubles, an error passes if it is below this share of the tolerance for float32, or of the result's range, which an
+# offset does not widen. The rounding of a function's own weights does not follow its input.
+_NEGLIGIBLE = 2.0 ** -16
+# Weights in float32 make an error of the offset, too. It passes if it is below these shares of the largest value and of
+# the range, and if an input that is all offset has the same error.
+_OF_OFFSET, _OF_RANGE = 2.0 ** -22, 2.0 ** -10
+_MAX_LINE_CELLS = 1 << 21
+_MAX_GAP_CELLS = 1 << 22
+_LINES_FOR_EACH_WORKER = 3
+_MIN_CELLS_OF_A_TURN = 8  # so that some cell is far from the ends
+_MAX_TURNS = 16
+_MAX_CELLS_OF_A_TURN = 1 << 12  # the function may build a square matrix of that size
+
+
+def _largest(*arrays: np.ndarray) -> float:
+    return max(float(np.abs(array[np.isfinite(array)] * 1.0).max(initial=0)) for array in arrays)
+
+
+def _range_of(result: np.ndarray, nudged: list[np.ndarray]) -> float:
+    """Of the cells that follow the input. A constant for land may lie far from them."""
+    follows = (nudged[0] != result) | (nudged[1] != result)
+    values = result[np.isfinite(result) & follows]
+    values = values if values.size else result[np.isfinite(result)]
+    return _largest(values - values[:1])
+
+
+def _differences(a: np.ndarray, b: np.ndarray, tolerance: float) -> np.ndarray:
+    return ~np.isclose(a, b, rtol=0, atol=tolerance, equal_nan=True)
+
+
+def _nudged(array: np.ndarray, direction: int) -> np.ndarray:
+    """By the last bit of a float32. Whole numbers stay, since they may be flags."""
+    signs = direction * np.random.default_rng(0).choice([-1, 1], array.shape) * (array != np.rint(array))
+    return (array * (1 + signs * 2.0 ** -23)).astype(array.dtype)
+
+
+def _has_doubles(arrays: list[np.ndarray]) -> bool:
+    """Whether a nudge moves one of float64."""
+    return any(array.dtype == np.float64 and (abs(array - np.rint(array)) > 0).any() for array in arrays)
+
+
+def _rounding(nudged: list[np.ndarray], arrays: list[np.ndarray], result: np.ndarray) -> float:
+    """By how much rounding may change a result, judged by how it follows the last bits of its input.
+
+    No share of the values would do: density varies by 1e-4 of itself, and a high-pass filter leaves less than that.
+    """
+    change = _largest(*(one - result for one in nudged))
+    if change == 0:
+        return _MAX_ROUNDING * _largest(result)
+    return min(_ROUNDING_PER_NUDGE * change, _MAX_ROUNDING * _largest(result, *arrays))
+
+
+def _scaled(array: np.ndarray, direction: int) -> np.ndarray:
+    """By a little more than the last bit of a float32, so that all is rounded anew. The cells keep their order."""
+    return np.where(array == np.rint(array), array, array * (1 + direction * 1.37 * 2.0 ** -23)).astype(array.dtype)
+
+
+def _levelled(array: np.ndarray, level: float) -> np.ndarray:
+    """Whole numbers and gaps stay."""
+    return np.where(abs(array - np.rint(array)) > 0, level, array).astype(array.dtype)
+
+
+def _level_of(array: np.ndarray) -> float:
+    return np.median(array[abs(array - np.rint(array)) > 0])
+
+
+def _within(part: Box, box: Box, halo: Sequence[int]) -> tuple[slice, ...]:
+    """Picks a part out of the array of a box."""
+    return tuple(slice(own.start - whole.start + width, own.stop - whole.start + width)
+                 for own, whole, width in zip(part, box, halo))
+
+
+def _narrowed(box: Box, axes: Sequence[int]) -> Box:
+    return [along[(len(along) + 3) // 4:len(along) - len(along) // 4] if axis in axes and len(along) > 1 else along
+            for axis, along in enumerate(box)]
+
+
+def _turned(box: Box, axis: int) -> Box:
+    length = len(box[axis])
+    return [*box[:axis], range(length // 2, length // 2 + length), *box[axis + 1:]]
+
+
+def _far_from_ends(box: Box, axis: int) -> Box:
+    """From those of the block, and of the one that is `_turned`."""
+    return [*box[:axis], box[axis][3 * len(box[axis]) // 4:][:1], *box[axis + 1:]]
+
+
+class DepthCheck:
+    """The checks of one worker."""
+
+    def __init__(self, func: Callable, grid: Grid, depths: Sequence[int]) -> None:
+        self._func, self._grid, self._depths = func, grid, depths
+        self._has_long_reach: dict[int, bool] = {}  # by axis
+        self._looks_across_gaps: dict[int, bool] = {}  # by axis
+        self._lines_left = _LINES_FOR_EACH_WORKER
+        self._uses_whole: set[int] = set()  # the periodic axes along which the function is no stencil
+
+    def axis_with_a_broken_seam(self, read: Read, result: np.ndarray, box: Box) -> int | None:
+        """A periodic axis that the block spans still has two ends. Half a turn moves them, and must change nothing.
+
+        If it also changes cells that are far from all ends, the function uses the whole axis, as a running total does.
+        """
+        for axis in sorted(set(self._grid._periodic_axes) - self._uses_whole):
+            length = self._grid.cells[axis]
+            if length > len(box[axis]) or not self._disagree(read, box, result, _turned(box, axis)):
+                continue
+            if not self._looks_across_the_seam(read, box, axis):
+                continue
+            if length >= _MIN_CELLS_OF_A_TURN and not self._disagree(
+                    read, box, result, _turned(box, axis), _far_from_ends(box, axis)):
+                if self._changes_in_made_up_turn(read, box, axis, length) in ("none", "ends"):
+                    return axis
+            # A stencil may reach around much of a short axis, such as the months of a climatology.
+            turns = min(_MAX_TURNS, _MAX_LINE_CELLS // result.size, _MAX_CELLS_OF_A_TURN // length)
+            longer = turns // 2 * 2 * length
+            if longer > length and self._changes_in_made_up_turn(read, box, axis, longer) == "ends":
+                return axis
+            self._uses_whole.add(axis)
+        return None
+
+    def _looks_across_the_seam(self, read: Read, box: Box, axis: int) -> bool:
+        """Further than its depth. A turn also moves the function's own mask, and cuts a gap that lies elsewhere."""
+        turned, seam, depth = _turned(box, axis), len(box[axis]), self._depths[axis]
+        first, end = turned[axis].start, turned[axis].stop
+        sides = ((range(first, seam), range(seam + depth, end + depth)),
+                 (range(seam, end), range(first - depth, seam - depth)))
+        return any(self._follows(read, turned, axis, *side, limit) for limit in (100, 0) for side in sides)
+
+    def _follows(self, read: Read, box: Box, axis: int, part: range, source: range, limit: float = 100) -> bool:
+        """Whether a part of a block changes if the cells at `source` along the axis get random values up to `limit`."""
+        twin, shift = list(box), self._depths[axis] - box[axis].start
+        changed = (*[slice(None)] * axis, slice(source.start + shift, source.stop + shift))
+
+        def read_either(whole: Box) -> list[np.ndarray]:
+            arrays = read(whole)
+            for array in arrays if whole is twin else ():
+                array[changed] = limit * np.random.default_rng(1).random(array[changed].shape, np.float32)
+            return arrays
+
+        with contextlib.suppress(Exception), warnings.catch_warnings(action="ignore"):
+            result = _fields.unmasked(self._func(*read(box))).copy()
+            return self._disagree(read_either, box, result, twin, [*box[:axis], part, *box[axis + 1:]])
+        return False
+
+    def _changes_in_made_up_turn(self, read: Read, box: Box, axis: int, length: int) -> str | None:
+        """Which cells half a turn changes in a block of that length. None if the function fails on it."""
+        block, both = ([*box[:axis], range(end), *box[axis + 1:]] for end in (length, 2 * length))
+        made_up = self._made_up(both, [array.dtype for array in read([along[:1] for along in box])])
+        with contextlib.suppress(Exception), warnings.catch_warnings(action="ignore"):
+            trial = made_up, block, _fields.unmasked(self._func(*made_up(block))).copy(), _turned(block, axis)
+            if self._disagree(*trial, _far_from_ends(block, axis)):
+                return "all"
+            if not self._depths[axis] and self._follows(made_up, block, axis, range(1), range(length - 1, length)):
+                return "all"  # it joins the ends by itself
+            return "ends" if self._disagree(*trial) else "none"
+        return None
+
+    def axis_with_too_little_depth(self, read: Read, result: np.ndarray, box: Box) -> int | None:
+        """`result` is what the function has made of the block `box`."""
+        divided = [axis for axis, cells in enumerate(self._grid.cells) if len(box[axis]) < cells]
+        if not divided:
+            return None
+        for resized in _narrowed, self._widened:  # a larger one adds nothing where land lies all around
+            if (other := resized(box, divided)) != box and self._disagree(read, box, result, other):
+                return next((axis for axis in divided[:-1] if self._disagree(read, box, result, resized(box, [axis]))),
+                            divided[-1])
+        for axis in divided:
+            if self._may_cross_gaps(read, box, divided, axis) and self._crosses_a_gap(read, box, divided, axis):
+                return axis
+        lines = self._lines(read, box, divided)
+        return next((axis for axis, line in lines if self._reaches_far(read, line, axis, box)), None)
+
+    def _widened(self, box: Box, axes: Sequence[int]) -> Box:
+        """By an odd number of cells, for a function that takes them in pairs."""
+        wider = list(box)
+        for axis in axes:
+            more = max(self._depths[axis], len(box[axis]) // 8) | 1
+            first, end = box[axis].start - more, box[axis].stop + more
+            wraps = axis in self._grid._periodic_axes
+            wider[axis] = range(first, end) if wraps else range(max(first, 0), min(end, self._grid.cells[axis]))
+        return wider
+
+    def _may_cross_gaps(self, read: Read, box: Box, divided: Sequence[int], axis: int) -> bool:
+        """Whether it looks to the far side of a made-up gap, as an interpolation does. Real gaps may be short."""
+        if axis not in self._looks_across_gaps:
+            half = self._depths[axis] + 1
+            line = [range(4 * half + 4) if i == axis else along[:1] if i in divided else along
+                    for i, along in enumerate(box)]
+            middle = len(line[axis]) // 2
+            made_up = self._made_up(line, [array.dtype for array in read([along[:1] for along in box])],
+                                    gap=(*[slice(None)] * axis, slice(middle - 1, middle + 2 * half - 1)))
+            halves = [*line[:axis], line[axis][:middle], *line[axis + 1:]]
+            self._looks_across_gaps[axis] = self._reaches_far(made_up, line, axis, halves)
+        return self._looks_across_gaps[axis]
+
+    def _crosses_a_gap(self, read: Read, box: Box, divided: Sequence[int], axis: int) -> bool:
+        """Whether values depend on the far side of a gap that begins in the block, or next to it, and leaves it."""
+        def has_values(part: Box) -> np.ndarray:
+            return functools.reduce(np.logical_and, map(np.isfinite, read(part)))[_within(part, part, self._depths)]
+
+        def moved(part: Box, along: range) -> Box:
+            return [*part[:axis], along, *part[axis + 1:]]
+
+        wide, length = self._widened(box, [axis]), self._grid.cells[axis]
+        first, end = wide[axis].start, wide[axis].stop
+        limits = (end - length, first + length) if axis in self._grid._periodic_axes else (0, length)
+        seen = has_values(wide)
+        for edge in 0, -1:
+            # The lines of cells whose gap has not ended yet, as far as `far` goes.
+            is_open = ~seen.take([edge], axis) & seen.any(axis, keepdims=True)
+            far = wide
+            while is_open.any() and (far[axis].stop < limits[1] if edge else far[axis].start > limits[0]):
+                cells = np.argwhere(is_open)
+                if is_open.size * len(far[axis]) > _MAX_GAP_CELLS:
+                    cells = cells[:1]
+                kept = tuple(slice(cells[:, i].min(), cells[:, i].max() + 1) if i in divided and i != axis
+                             else slice(None) for i in range(len(box)))
+                far, is_open = [along[part] for along, part in zip(far, kept)], is_open[kept]
+                if is_open.size * len(far[axis]) > _MAX_GAP_CELLS:
+                    break
+                near = far[axis]
+                more = (range(near.stop, min(near.stop + len(near), limits[1])) if edge
+                        else range(max(near.start - len(near), limits[0]), near.start))
+                far = moved(far, range(min(near.start, more.start), max(near.stop, more.stop)))
+                ends_here = is_open & has_values(moved(far, more)).any(axis, keepdims=True)
+                is_open = is_open & ~ends_here
+                if ends_here.any() and self._reaches_far(read, far, axis, wide):
+                    return True
+        return False
+
+    def _lines(self, read: Read, box: Box, divided: Sequence[int]) -> Iterator[tuple[int, Box]]:
+        """Long, thin blocks through a cell of this one, for a reach beyond any halo, such as a lag of a year.
+
+        They may lie in thousands of chunks, so they are read only if made-up values have shown such a reach.
+        """
+        def line(axis: int, cell: Sequence[int]) -> Box:
+            thin = [range(cell[i], cell[i] + 1) if i in divided else along for i, along in enumerate(box)]
+            across = math.prod(len(along) + 2 * self._depths[i] for i, along in enumerate(thin) if i != axis)
+            length = max(min(self._grid.cells[axis], _MAX_LINE_CELLS // across), 1)
+            first = min(max(cell[axis] - length // 2, 0), self._grid.cells[axis] - length)
+            return [*thin[:axis], range(first, first + length), *thin[axis + 1:]]
+
+        for axis in set(divided) - self._has_long_reach.keys():
+            dtypes = [array.dtype for array in read([along[:1] for along in box])]
+            trial = line(axis, [along.start for along in box])
+            self._has_long_reach[axis] = len(trial[axis]) > len(box[axis]) and self._reaches_far(
+                self._made_up(trial, dtypes), trial, axis, box)
+        if self._lines_left > 0 and (axes := [axis for axis in divided if self._has_long_reach[axis]]):
+            has_values = functools.reduce(np.logical_and, map(np.isfinite, read(box)))[_within(box, box, self._depths)]
+            if has_values.any():
+                self._lines_left -= 1
+                cell = [along[at] for along, at in zip(box, np.unravel_index(has_values.argmax(), has_values.shape))]
+                yield from ((axis, line(axis, cell)) for axis in axes)
+
+    def _made_up(self, line: Box, dtypes: Sequence[np.dtype], gap: tuple[slice, ...] | None = None) -> Read:
+        shape = [len(along) + 2 * width for along, width in zip(line, self._depths)]
+        generator = np.random.default_rng(0)
+        made_up = [(100 * generator.random(shape, np.float32)).astype(dtype) for dtype in dtypes]
+        for array in made_up:
+            if gap is not None and array.dtype.kind == "f":
+                array[gap] = np.nan
+
+        def read(part: Box) -> list[np.ndarray]:
+            with_halo = [range(along.start, along.stop + 2 * width) for along, width in zip(part, self._depths)]
+            return [array[_within(with_halo, line, [0] * len(line))].copy() for array in made_up]
+
+        return read
+
+    def _reaches_far(self, read: Read, line: Box, axis: int, box: Box) -> bool:
+        """Whether its ends, if they are as long as the block `box`, get other values by themselves."""
+        with contextlib.suppress(Exception), warnings.catch_warnings(action="ignore"):
+            result = _fields.unmasked(self._func(*read(line))).copy()
+            return any(self._disagree(read, line, result, [*line[:axis], end, *line[axis + 1:]])
+                       for end in (line[axis][:len(box[axis])], line[axis][-len(box[axis]):]))
+        return False
+
+    def _disagree(self, read: Read, box: Box, result: np.ndarray, other_box: Box, part: Box | None = None) -> bool:
+        """Whether the function gives another block other values in the cells that both have, or in a part of those."""
+        shared = part or [range(max(a.start, b.start), min(a.stop, b.stop)) for a, b in zip(box, other_box)]
+
+        def cut(cells: np.ndarray, whole: Box) -> np.ndarray:
+            """A copy, since the function may return the same buffer each time."""
+            cells = _fields.unmasked(cells)[_within(shared, whole, self._depths)]
+            return cells.astype(np.result_type(cells.dtype, float))
+
+        def compute(whole: Box, nudge: int = 0, move: Callable = _nudged) -> np.ndarray:
+            arrays = (move(array, nudge) if nudge and array.dtype.kind == "f" else array for array in read(whole))
+            return cut(self._func(*arrays), whole)
+
+        def rounding_of_doubles(whole: Box, cells: np.ndarray) -> float:
+            """The function may still round to float32. That shows in how unevenly it follows its input."""
+            up, down = compute(whole, 1, _scaled), compute(whole, -1, _scaled)
+            return _ROUNDING_PER_NUDGE * _largest(up + down - 2 * cells, 2.0 ** -52 * cells)
+
+        def error_of_offset(limit: float) -> np.ndarray | float:
+            """By how much the two blocks differ on a level input, where that is below `limit`."""
+            with contextlib.suppress(Exception):  # it may divide by the input's variance
+                levels = [_level_of(array) if array.dtype == np.float64 else None for array in read(box)]
+                one, another = (cut(self._func(*(array if level is None else _levelled(array, level) for array, level
+                                                 in zip(read(whole), levels))), whole) for whole in (box, other_box))
+                return np.where(abs(one - another) <= limit, one - another, 0)
+            return 0
+
+        # A function that fails on a shape which the job never gives it has done nothing wrong.
+        with contextlib.suppress(Exception), warnings.catch_warnings(action="ignore"):
+            ours, other = cut(result, box), compute(other_box)
+            if np.array_equal(ours, other, equal_nan=True):
+                return False
+            trials = [(whole, cells, [compute(whole, 1), compute(whole, -1)])
+                      for whole, cells in ((box, ours), (other_box, other))]
+            tolerance = max(_rounding(nudged, read(whole), cells) for whole, cells, nudged in trials)
+            finer = tolerance
+            least = _NEGLIGIBLE * max(tolerance, _range_of(ours, trials[0][2]))
+            if _differences(ours, other, least).any() and _has_doubles(read(box)):
+                finer = min(max(least, *(rounding_of_doubles(whole, cells) for whole, cells, _ in trials)), tolerance)
+            differs = _differences(ours, other, finer)
+            if finer < tolerance and differs.any():
+                limit = min(_OF_OFFSET * _largest(ours), _OF_RANGE * _range_of(ours, trials[0][2]))
+                differs &= _differences(ours, other + error_of_offset(limit), finer)
+            for _, cells, nudged in trials:  # a threshold makes a whole step of a rounding error
+                differs &= ~(_differences(cells, nudged[0], tolerance) | _differences(cells, nudged[1], tolerance))
+            return differs.any() and not _differences(other, compute(other_box), finer).any()  # not if it is random
+        return False

@@ -1,0 +1,1 @@
+"""All that decides a job's answer, and whether the job is closed."""

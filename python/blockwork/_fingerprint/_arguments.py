@@ -1,0 +1,121 @@
+"""Puts the arguments of every step, and of every call of the library, into the job's fingerprint.
+
+It goes by their signatures, so an argument or a step that is added counts without further ado.
+"""
+
+import contextvars
+import functools
+import inspect
+import os
+from collections.abc import Callable, Iterator, Mapping
+from typing import Any, NamedTuple, TypeVar
+
+import numpy as np
+
+from .._reading._datasets import Dataset, Variable
+from ._digest import Lookup, cells_of, labels_of, without_remarks
+from .._errors import BadInput
+
+Function = TypeVar("Function", bound=Callable[..., Any])
+Class = TypeVar("Class", bound=type)
+
+# The methods of Job whose arguments change neither the answer nor the saved work.
+NOT_STEPS = {"block_memory", "leave_out_of_fingerprint", "name_steps", "placement_hints", "record_settings", "run",
+             "self_contained", "slide"}
+_MAX_COPIED_BYTES = 1 << 20
+
+
+class PresentCall(NamedTuple):
+    describe: Callable[[], tuple]  # for the fingerprint
+    rereadable: list[Any]  # the paths that tasks of Dask read
+    is_self_contained: bool
+
+
+_present_call: contextvars.ContextVar[PresentCall] = contextvars.ContextVar("the call of the library")
+
+
+def _as_given(value: Any) -> Any:
+    """It is hashed when the job runs, and by then the script may have used a list or an array again."""
+    if type(value) in (list, tuple):
+        return [_as_given(one) for one in value]
+    if type(value) is dict:
+        return {key: _as_given(one) for key, one in value.items()}
+    if isinstance(value, np.ndarray):
+        return value.copy() if type(value) is np.ndarray and value.nbytes <= _MAX_COPIED_BYTES else value
+    package = str(type(value).__module__).partition(".")[0]
+    if isinstance(value, (Variable, Dataset)) or (package in ("xarray", "dask", "zarr", "netCDF4", "h5py") and (
+            hasattr(value, "shape") or hasattr(type(value), "data_vars"))):
+        # The cells of a field count as the job's input. But a threshold or the edges of bins may be a DataArray too.
+        cells = cells_of(value)
+        return labels_of(value), _as_given(cells) if type(cells) is np.ndarray and cells.ndim <= 1 else None
+    return None if isinstance(value, Iterator) else value  # the grid or the plan has what it gave
+
+
+def _described(name: str, value: Any) -> Any:
+    if name in ("path", "output"):  # machines may have other folders
+        return value is not None and os.path.splitext(os.fspath(value).rstrip("/"))[1]
+    if name == "rereadable":  # likewise, and the files have stamps
+        return [_as_given(one) for one in (value if isinstance(value, (list, tuple)) else [value])
+                if not isinstance(one, (str, os.PathLike))]
+    if name == "attrs":
+        return without_remarks(value or {})
+    if name == "fields" and isinstance(value, Mapping):  # each may have attributes
+        return {key: (one[0], without_remarks(one[1])) if type(one) is tuple and isinstance(one[-1], Mapping) else one
+                for key, one in value.items()}
+    if name == "initial":
+        return _as_given(value)
+    return Lookup(_as_given(value)) if type(value) is dict else _as_given(value)
+
+
+def _describe_call(function: Callable, arguments: tuple, keywords: dict[str, Any]) -> tuple:
+    bound = inspect.signature(function).bind(*arguments, **keywords)
+    bound.apply_defaults()
+    return function.__name__, {name: _described(name, value) for name, value in bound.arguments.items()
+                               if name not in ("self", "options")}  # run options change no answer
+
+
+def _describing(step: Callable) -> Callable:
+    @functools.wraps(step)
+    def declare(job: Any, /, *arguments: Any, **keywords: Any) -> Any:
+        declared = step(job, *arguments, **keywords)  # first, since it refuses bad arguments in better words
+        job._calls.append(_describe_call(step, (job, *arguments), keywords))
+        return declared
+
+    return declare
+
+
+def describes_its_steps(job_class: Class) -> Class:
+    for part in job_class.__mro__[:-1]:
+        for name, member in list(vars(part).items()):
+            if inspect.isfunction(member) and not name.startswith("_") and name not in NOT_STEPS:
+                setattr(part, name, _describing(member))
+    return job_class
+
+
+def library_call(function: Function) -> Function:
+    """For every public function that makes a `LibraryCall`. It adds the keywords that they all have."""
+    @functools.wraps(function)
+    def call(*arguments: Any, rereadable: Any = (), self_contained: bool = False, **keywords: Any) -> Any:
+        if not isinstance(self_contained, (bool, np.bool_)):
+            raise BadInput(f"`self_contained` must be True or False, and not {self_contained!r}")
+        paths = list(rereadable) if isinstance(rereadable, (list, tuple)) else [rereadable]
+        if not all(isinstance(path, (str, os.PathLike)) for path in paths):
+            raise BadInput(f"`rereadable` takes the path of a file or a folder, or a list of them, not {rereadable!r}")
+        outer = _present_call.set(PresentCall(functools.partial(_describe_call, function, arguments, keywords), paths,
+                                              bool(self_contained)))
+        try:
+            return function(*arguments, **keywords)
+        finally:
+            _present_call.reset(outer)
+
+    signature = inspect.signature(function)
+    *named, options = signature.parameters.values()
+    added = [one for one in inspect.signature(call, follow_wrapped=False).parameters.values()
+             if one.kind is one.KEYWORD_ONLY]
+    setattr(call, "__signature__", signature.replace(parameters=[*named, *added, options]))
+    return call  # type: ignore[return-value]
+
+
+def present_call() -> PresentCall:
+    """Raises LookupError outside a `library_call`."""
+    return _present_call.get()

@@ -1,0 +1,1 @@
+"""Where a job runs and is shown: run options, machines and notebooks."""

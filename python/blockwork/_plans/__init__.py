@@ -1,0 +1,1 @@
+"""A job, its grid of blocks, and the steps of its plan."""

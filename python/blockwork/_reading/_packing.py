@@ -1,0 +1,139 @@
+"""Undoes xarray's decoding of a variable, so that a copy holds the numbers that its file did."""
+
+import warnings
+from typing import Any
+
+import numpy as np
+
+from .._errors import BadInput
+
+# The attributes that say what the stored numbers mean. xarray moves them to `encoding` as it decodes.
+PACKING = "_FillValue", "missing_value", "scale_factor", "add_offset", "_Unsigned"
+DESCRIBING = "units", "Unit", "standard_name", "long_name", "axis", "positive", "coordinates", "grid_mapping"
+IN_STORED_UNITS = "valid_range", "valid_min", "valid_max"
+
+_DEFAULT_FILL = 9.969209968386869e36  # NetCDF's, for real numbers
+LEAST_FILL = np.float64(1e30)  # no velocity is so large
+
+
+def _as_xarray_decodes(stored: np.ndarray, packing: dict[str, Any]) -> np.ndarray:
+    import xarray
+
+    with warnings.catch_warnings():
+        warnings.simplefilter("ignore")  # whatever the attributes give it to say, it has said once
+        decoded = xarray.decode_cf(xarray.Dataset({"cells": (("cell",), stored.ravel(), packing)}))
+        return decoded["cells"].values.reshape(stored.shape)
+
+
+def _undone(variable: Any) -> dict[str, Any]:
+    """The attributes by which xarray has decoded it."""
+    encoding = getattr(variable, "encoding", {})
+    return {key: encoding[key] for key in PACKING if encoding.get(key) is not None}
+
+
+def has_unmasked_land(variable: Any) -> bool:
+    """Whether xarray unpacks its missing integers as if they were values.
+
+    Packed ROMS output has a fill value that no integer can hold, and zeros on land. And xarray rounds an
+    int32 to the type of a float32 scale before it compares it with the fill value.
+    """
+    undone = _undone(variable)
+    if not undone or (dtype := np.dtype(variable.encoding.get("dtype", float))).kind not in "iu":
+        return False
+    fills = [fill for key in ("_FillValue", "missing_value") for fill in np.ravel(undone.get(key, []))
+             if isinstance(fill, np.number) and (abs(float(fill)) > 2.0 ** 64 or fill in _cast(fill, dtype))]
+    return any(not np.isnan(_as_xarray_decodes(_cast(fill, dtype), undone)).all() for fill in fills)
+
+
+def holds_fill(name: str) -> BadInput:
+    return BadInput(f"xarray does not mask the land of {name}, which holds a fill value. Pass the paths instead, or "
+                    "mask it with .where() first")
+
+
+class NotAsStored(Exception):
+    """The values of the variable that it names are not those of any numbers in its packing."""
+
+
+def _cast(numbers: Any, dtype: np.dtype) -> np.ndarray:
+    """As docs/spec/fields.md casts a fill value to the type of its variable."""
+    numbers = np.ravel(numbers)
+    if dtype.kind == "f":
+        return numbers.astype(dtype)
+    if numbers.dtype.kind not in "iu":
+        numbers = numbers.astype(float)
+        numbers = np.where(abs(numbers) > 2.0 ** 64, 0, numbers)[~np.isnan(numbers)].astype(np.int64)
+    return numbers.astype(dtype)
+
+
+class StoredForm:
+    """The type and attributes with which a variable is written, and the numbers that stand for its values."""
+
+    def __init__(self, name: str, variable: Any, is_changed: bool) -> None:
+        self._name, self._variable = name, variable
+        undone = _undone(variable)
+        stored_type = np.dtype(variable.encoding.get("dtype", variable.dtype))
+        self._packs = bool(undone) and variable.dtype.kind == "f" and (
+            stored_type.kind in "iu" or "scale_factor" in undone or "add_offset" in undone)
+        if is_changed:
+            self._refuse_if_land_is_lost()
+            undone, self._packs = {}, False
+        self._undone = undone
+        self._attrs = {key: value for key, value in (variable.encoding | variable.attrs).items()
+                       if key in DESCRIBING and value is not None}
+        if "grid_mapping" in self._attrs:  # a script may have put an object there
+            self._attrs["grid_mapping"] = str(self._attrs["grid_mapping"])
+        self._attrs |= undone | {key: variable.attrs[key] for key in PACKING if key in variable.attrs}
+        dtype = stored_type if self._packs else variable.dtype
+        self._signed = np.dtype({"bool": "i1", "float16": "f4"}.get(dtype.name, dtype.name))
+        is_unsigned = str(self._attrs.pop("_Unsigned", "")).lower() == "true" and self._signed.kind == "i"
+        self._dtype = np.dtype(f"u{self._signed.itemsize}") if is_unsigned else self._signed
+        self._fill, self._missing = (_cast(self._attrs.pop(key, []), self._signed).view(self._dtype)
+                                     for key in ("_FillValue", "missing_value"))
+
+    def _refuse_if_land_is_lost(self) -> None:
+        if has_unmasked_land(self._variable):
+            raise BadInput(f"xarray has not masked the land of {self._name}. Nor can it be found again, since the "
+                           "values were changed or come from files that are packed differently. "
+                           "Pass the paths instead, or mask it with .where()")
+
+    def refuse_unknown_land(self, values: np.ndarray) -> None:
+        """Of a field. Arithmetic moves a fill value that xarray has not masked, perhaps only deep down."""
+        if values.dtype.kind != "f":
+            return
+        marks = [*self._fill, *self._missing, *([] if self._fill.size else [_DEFAULT_FILL])]
+        # Even without arithmetic, a series has the fill value of its first file, and the others may have none.
+        is_suspect = values == _DEFAULT_FILL if "dtype" in self._variable.encoding else (
+            np.isfinite(values) & (abs(values) > LEAST_FILL))
+        if not np.isin(values[is_suspect], marks).all():
+            raise holds_fill(self._name)
+
+    def create_in(self, file: Any) -> Any:
+        for axis, size in self._variable.sizes.items():
+            if axis not in file.dimensions:
+                file.createDimension(axis, size)
+        stored = file.createVariable(self._name, self._dtype, self._variable.dims,
+                                     fill_value=self._fill[0] if self._fill.size else False)
+        stored.set_auto_maskandscale(False)
+        stored.setncatts(self._attrs | ({"missing_value": self._missing} if self._missing.size else {}))
+        return stored
+
+    def pack(self, values: np.ndarray) -> np.ndarray:
+        """Raises NotAsStored unless xarray would unpack the result to the same values."""
+        if not self._packs:
+            return values.astype(self._dtype, copy=False)
+        marks = np.concatenate([self._fill, self._missing])
+        absent = np.isnan(values) | np.isin(values, _as_xarray_decodes(marks.view(self._signed), self._undone))
+        scale, offset = np.ravel(self._undone.get("scale_factor", 1)), np.ravel(self._undone.get("add_offset", 0))
+        with np.errstate(all="ignore"):  # the comparison below finds values beyond the type
+            exact = (values.astype(float) - offset) / scale
+            stored = (exact if self._dtype.kind == "f" else np.rint(exact)).astype(self._dtype)
+        again = _as_xarray_decodes(stored.view(self._signed), self._undone)
+        # Where the stored numbers are finer than the values, xarray has rounded them for good.
+        tolerance = 2 * np.finfo(values.dtype).eps if self._dtype.itemsize >= values.itemsize else 0
+        if not (np.isclose(again, values, rtol=tolerance, atol=0) | absent).all():
+            raise NotAsStored(self._name)
+        if self._dtype.kind != "f" and absent.any() and not marks.size:
+            raise NotAsStored(self._name)
+        if marks.size:
+            stored[absent] = marks[0]
+        return stored

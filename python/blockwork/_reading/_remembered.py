@@ -1,0 +1,305 @@
+"""Compares the coordinates that an array of xarray remembers with those that its files hold now.
+
+xarray loads coordinates as it opens a file, but reads cells later. If a forecast has moved on meanwhile, new cells
+would get old dates. So unless its files are older than the process, the array must agree with them, or else another
+array on the same opening must. See journal/declared-input.md.
+"""
+
+import contextlib
+import dataclasses
+import functools
+import gc
+import os
+from collections.abc import Iterable, Iterator, Mapping
+from typing import Any
+
+import numpy as np
+
+from .. import _engine
+from . import _age, _reader_process, _stamps
+from .._errors import BadInput
+from .._fingerprint._identity import stacks_under
+from ._lazy import NOT_RECOGNISED, Picked, View
+from ._packing import PACKING
+from ._remote import pickle_of
+from ._replaced import OPEN_AGAIN
+from ._retries import repeated
+from ._stamps import Coordinate
+from ._xarray import Files, name_of, path_of
+
+
+@dataclasses.dataclass(frozen=True, eq=False)
+class _Axis:
+    """A dimension of an array that xarray has opened, with the coordinate that its file has now."""
+
+    leaf: Any
+    path: str
+    dims: tuple[str, ...]  # all of that array
+    dim: str
+    stored: Coordinate
+
+    @property
+    def length(self) -> int:
+        """As it was opened. Snapshots may have been appended."""
+        return self.leaf.shape[self.dims.index(self.dim)]
+
+
+def _length_of(axes: list[_Axis]) -> int:
+    """Of the files of a series together."""
+    return sum({axis.path: axis.length for axis in axes}.values())
+
+
+def _holds_dates(coordinate: Any) -> bool:
+    return " since " in str(coordinate.attrs.get("units")) or (not isinstance(coordinate, Coordinate) and (
+        coordinate.dtype.kind == "M" or (coordinate.dtype.kind == "O" and hasattr(coordinate, "dt"))))
+
+
+def _decoded_like(ours: Any, stored: Coordinate, time_unit: str) -> np.ndarray:
+    import xarray
+
+    times: Any = ours.dtype.kind in "MO" and xarray.coders.CFDatetimeCoder(use_cftime=ours.dtype.kind == "O" or None)
+    if ours.dtype.kind == "M":
+        times.time_unit = time_unit
+    return xarray.conventions.decode_cf_variable("", xarray.Variable("axis", *stored), decode_times=times,
+                                                 decode_timedelta=ours.dtype.kind == "m",
+                                                 mask_and_scale=not ours.attrs.keys() & set(PACKING)).values
+
+
+def _has_other_epoch(ours: Any, stored: Coordinate) -> bool:
+    """Of dates that xarray has left as numbers. The libraries differ in which zeros of a text they keep."""
+    own, theirs = (str(one.attrs.get("units")).replace("\0", "") for one in (ours, stored))
+    return " since " in own and own != theirs
+
+
+def _keys(values: np.ndarray) -> list[Any]:
+    return [one if one == one else None for one in values.ravel().tolist()]
+
+
+def _is_equal(ours: np.ndarray, theirs: np.ndarray, is_exact: bool) -> bool:
+    """The files of a series may differ in how their latitudes were rounded."""
+    return ours.size == theirs.size and (_keys(ours) == _keys(theirs) or (
+        not is_exact and ours.dtype.kind == "f" and np.allclose(ours, theirs, rtol=2. ** -22, atol=0, equal_nan=True)))
+
+
+def _segments_of(view: View | Picked) -> list[Any]:
+    return (view.view if isinstance(view, Picked) else view).stored.segments()
+
+
+def _paths_in(view: View | Picked) -> set[str]:
+    return {path for path, *_ in _segments_of(view)}
+
+
+def _length_along(view: View | Picked, dim: str) -> int | None:
+    _, dims, *_, axes = _segments_of(view)[0]
+    return view.shape[axes.index(dims.index(dim))] if dim in dims and dims.index(dim) in axes else None
+
+
+def _paths_at_odds(view: View | Picked, ours: Any, dim: str, theirs: Mapping[str, np.ndarray]) -> Iterator[str]:
+    """The files that do not have our values at the very positions that the view takes from them."""
+    values, is_exact = ours.values.ravel(), _holds_dates(ours)
+    for path, dims, lower, upper, origin, axes in _segments_of(view):
+        if path not in theirs or dim not in dims:
+            continue
+        here, indexes = values, np.array([origin[stored_axis := dims.index(dim)]])
+        if stored_axis in axes:
+            axis = axes.index(stored_axis)
+            along = view.positions[axis] if isinstance(view, Picked) else np.arange(view.shape[axis])
+            if len(along) != len(values):
+                yield path
+                continue
+            is_here = (lower[axis] <= along) & (along < upper[axis])
+            here, indexes = values[is_here], indexes + along[is_here] - lower[axis]
+        if (indexes >= len(theirs[path])).any() or not _is_equal(here, theirs[path][indexes], is_exact):
+            yield path
+
+
+def _overrides(other: _Axis, axis: _Axis, ours: Any) -> bool:
+    """Whether our values are those that another file has for the same cells, as after a merge with join="override"."""
+    if other.dim != axis.dim or other.length != axis.length or ours.dtype.kind not in "fiu" or axis.length < 2:
+        return False
+    kept, lost = (_decoded_like(ours, one.stored, "")[:axis.length].astype(float) for one in (other, axis))
+    return bool(np.isin(ours, kept).all() and not np.isin(ours, lost).all()
+                and kept.shape == lost.shape and abs(kept - lost).max() < abs(np.diff(kept)).min())
+
+
+def _arrays_in(source: Any) -> Iterator[Any]:
+    import xarray
+
+    if isinstance(source, xarray.Dataset):
+        yield from (source[name] for name, one in source.data_vars.variables.items() if not one._in_memory)
+    elif isinstance(source, xarray.DataArray) and not source.variable._in_memory:
+        yield source
+
+
+def _leaves(lazy: Any) -> list[Any]:
+    return [stack[-1] for stack in stacks_under(lazy)]
+
+
+def _unsliced(axes: list[_Axis], held: set[_Axis], slices: Iterable[tuple[list[View | Picked], Any]], ours: Any,
+              theirs: Mapping[str, np.ndarray]) -> list[_Axis]:
+    """Those whose values are not all `held`, and from whose files no slice takes just ours. Nor may another slice of
+    that length take others, as in `diff`, since it is then unknown whose coordinate this is."""
+    dim, proved, refuted = axes[0].dim, set(held), set[str]()
+    for views, beneath in slices:
+        agreeing = [view for view in views if _paths_in(view) & theirs.keys()
+                    and not any(_paths_at_odds(view, ours, dim, theirs))]
+        others = [view for view in views if view not in agreeing]
+        refuted.update(*(_paths_at_odds(view, ours, dim, theirs) for view in others
+                         if _length_along(view, dim) == ours.size))
+        if agreeing and not proved.issuperset(axes):  # the files that this slice leaves out do not matter
+            paths = set().union(*map(_paths_in, others)).difference(*map(_paths_in, agreeing))
+            leaves = set(map(id, _leaves(beneath)))
+            proved |= {axis for axis in axes if id(axis.leaf) in leaves and axis.path not in paths}
+    return sorted((axis for axis in axes if axis not in proved or axis.path in refuted),
+                  key=lambda axis: axis.path not in refuted)  # the message names the first
+
+
+class _Comparison:
+    def __init__(self, files: Files, reader: _reader_process.ReaderProcess) -> None:
+        self._files, self._reader = files, reader
+        self._axes: dict[int, list[_Axis]] = {}  # by the ids of xarray's arrays in files
+        self._stored: dict[tuple[str, str], Coordinate | None] = {}  # by the file or store, and the dimension
+        self._is_old = functools.cache(_age.is_old)
+        self._open_store = functools.cache(lambda path: _engine.Dataset([path]).files()[0])
+
+    def axes_under(self, array: Any) -> list[_Axis]:
+        return [axis for leaf in _leaves(array.variable._data) for axis in self._axes_of(leaf)]
+
+    def check(self, array: Any, all_axes: list[_Axis]) -> None:
+        axes = self.axes_under(array)
+        for dim in dict.fromkeys(axis.dim for axis in axes):
+            along = [axis for axis in axes if axis.dim == dim]
+            outcomes = [self._unproved(array, array[name], along, all_axes) for name in self._names_for(array, along)]
+            if outcomes and all(outcomes):
+                raise BadInput(f"{outcomes[0][0].path} was replaced after xarray had opened it, as its coordinate "
+                               f"{dim!r} shows: {OPEN_AGAIN}. (If it is the script that has changed or regrouped that "
+                               "coordinate, keep the Dataset as it was opened in a variable of its own.)")
+
+    def _unproved(self, array: Any, ours: Any, axes: list[_Axis], all_axes: list[_Axis]) -> list[_Axis]:
+        """Those that neither this array nor another on the same opening shows to be as they were opened."""
+        are_dates, dim = _holds_dates(ours), axes[0].dim
+        # Dates that the script has moved by a day look just like those of a forecast that has moved on.
+        is_computed = are_dates and "dtype" not in ours.encoding and "dtype" in array.encoding
+        doubted = axes if is_computed else self._doubted(array, ours, axes, is_strict=False)
+        if not are_dates:
+            doubted = [axis for axis in doubted if not any(_overrides(other, axis, ours) for other in all_axes)]
+        if not doubted and (not are_dates or ours.size >= _length_of(axes)):
+            return doubted
+        proved, refuted = set(axes).difference(doubted), set[_Axis]()
+        for other in self._others_on(dim):
+            leaves = set(map(id, _leaves(other.variable._data)))
+            if shared := [axis for axis in axes if id(axis.leaf) in leaves]:
+                # So does a lag. If the script still has all the dates as they were opened, then those decide.
+                is_whole = other[dim].size == _length_of(shared)
+                if is_whole or not proved.issuperset(shared):
+                    failed = self._doubted(other, other[dim], shared, is_strict=True)
+                    if is_whole and not failed and len(shared) == len(axes):
+                        return []
+                    proved |= set(shared).difference(failed)
+                    refuted |= set(failed if is_whole else ())
+        return [axis for axis in dict.fromkeys([*doubted, *axes]) if axis not in proved or axis in refuted]
+
+    def _axes_of(self, leaf: Any) -> list[_Axis]:
+        """Those whose coordinates may have changed since the opening."""
+        if id(leaf) not in self._axes:
+            axes = self._axes.setdefault(id(leaf), [])
+            is_zarr = type(leaf).__name__ == "ZarrArrayWrapper"
+            path = name_of(leaf)
+            if not path or (not is_zarr and (self._is_old(path) or self._files.has_etag_as_opened(leaf))):
+                return axes
+            dims, place = self._files.dims_of(leaf), os.path.dirname(path) if is_zarr else path
+            for dim in dims:
+                if is_zarr and self._is_old(path) and self._is_old(f"{place}/{dim}", True):
+                    continue
+                key = (place, dim) if is_zarr or path_of(leaf) else (f"{place} {id(leaf.datastore)}", dim)
+                if key not in self._stored:
+                    self._stored[key] = (self._files.coordinate(leaf, dim, self._open_store)
+                                         or self._read_by_library(leaf, path, dim))
+                if stored := self._stored[key]:
+                    axes.append(_Axis(leaf, path, dims, dim, stored))
+        return self._axes[id(leaf)]
+
+    def _read_by_library(self, leaf: Any, path: str, dim: str) -> Coordinate | None:
+        if type(leaf).__name__ == "ZarrArrayWrapper":
+            return repeated(lambda: _stamps.coordinates_beside(leaf._array, [dim])).get(dim)
+        if self._files.is_inspected(leaf):
+            return None
+        if _stamps.place_of(leaf):  # the script's own handle remembers the old file, but workers open the new one
+            with contextlib.suppress(Exception):  # only the script can open it, and a job is refused for that
+                return self._reader.call(path, _reader_process.coordinates, pickle_of(leaf), [dim]).get(dim)
+        return _stamps.coordinates_beside(leaf, [dim]).get(dim)
+
+    @staticmethod
+    def _names_for(array: Any, axes: list[_Axis]) -> list[Any]:
+        """The coordinates of which one should be that of these axes. Dates always count, but any other that the script
+        has computed or has taken from another file is its own statement, and no memory of this one."""
+        def is_foreign(source: Any) -> bool:
+            return isinstance(source, str) and os.path.exists(source) and all(source != axis.path for axis in axes)
+
+        dim, dims, are_dates = axes[0].dim, axes[0].dims, _holds_dates(axes[0].stored)
+        may_be_renamed = are_dates or len(dims) == array.ndim
+        names = [dim] if dim in array.coords else [
+            name for name in array.dims if may_be_renamed and name in array.coords and name not in dims]
+        return [name for name in names if (ours := array[name]).ndim <= 1 and _holds_dates(ours) == are_dates and (
+            are_dates or ("dtype" in ours.encoding and not is_foreign(ours.encoding.get("source"))))]
+
+    @staticmethod
+    def _others_on(dim: str) -> Iterator[Any]:
+        """The script's arrays that have this coordinate as it was read from some file."""
+        import xarray
+
+        for other in gc.get_objects():
+            if type(other) in (xarray.DataArray, xarray.Dataset) and hasattr(other, "_indexes"):
+                if dim in other.coords and "dtype" in other[dim].encoding:
+                    yield from (one for one in _arrays_in(other) if dim in one.coords)
+
+    def _doubted(self, array: Any, ours: Any, axes: list[_Axis], is_strict: bool) -> list[_Axis]:
+        """Those that the coordinate `ours` of an array does not show to be as they were opened."""
+        other_epoch = [] if any(not _has_other_epoch(ours, axis.stored) for axis in axes) else axes
+        # Fractions of a day are rounded by the unit that the script asked for, which need not be the one that it got.
+        for unit in ("ns", "us", "ms", "s") if ours.dtype.kind == "M" else ("",):
+            theirs = {}
+            for axis in axes:
+                with contextlib.suppress(OverflowError, *NOT_RECOGNISED):
+                    if (values := _decoded_like(ours, axis.stored, unit)).dtype.kind == ours.dtype.kind:
+                        theirs[axis.path] = values.astype(ours.dtype)
+            if not (axes := self._differing(array, ours, axes, theirs, is_strict)):
+                break
+        return other_epoch or axes
+
+    def _differing(self, array: Any, ours: Any, axes: list[_Axis], theirs: Mapping[str, np.ndarray],
+                   is_strict: bool) -> list[_Axis]:
+        def as_opened(axis: _Axis) -> np.ndarray:
+            return theirs[axis.path][:axis.length]
+
+        are_dates = _holds_dates(ours)
+        axes = [axis for axis in axes if (
+            not _is_equal(ours.values, as_opened(axis), are_dates) if axis.path in theirs else is_strict or are_dates)]
+        if not axes:
+            return axes
+        dim = axes[0].dim
+        whole, parts = self._files.selections_in(array)
+        if whole:
+            at_odds = {*_paths_at_odds(whole, ours, dim, theirs), *_paths_in(whole).difference(theirs)}
+            return [axis for axis in axes if axis.path in at_odds]
+        # Dask computes it. So either it has all of a file's values, in order, or it has those of one of its slices.
+        places = {key: place for place, key in enumerate(_keys(ours.values))}
+        found = {axis: [places.get(key, -1) for key in _keys(as_opened(axis))] for axis in axes if axis.path in theirs}
+        held = {axis for axis, at in found.items() if -1 not in at and at == sorted(at)}
+        axes = _unsliced(axes, held, parts, ours, theirs)
+        if axes and not (are_dates or is_strict) and places.keys() <= {
+                key for values in theirs.values() for key in _keys(values)}:
+            return []  # as after `sortby`. Unlike dates, these do not move along their axis from one run to the next
+        return axes
+
+
+def refuse_if_moved(sources: Iterable[Any], files: Files) -> None:
+    """Raises BadInput unless the lazy arrays of xarray among `sources` agree with their files."""
+    sources = [one for one in sources if str(type(one).__module__).startswith("xarray.")]
+    with contextlib.ExitStack() as cleanup:
+        cleanup.callback((reader := _reader_process.ReaderProcess()).stop)
+        comparison = _Comparison(files, reader)
+        arrays = [array for source in {id(one): one for one in sources}.values() for array in _arrays_in(source)]
+        all_axes = [axis for array in arrays for axis in comparison.axes_under(array)]
+        for array in arrays:
+            comparison.check(array, all_axes)

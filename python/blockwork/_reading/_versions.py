@@ -1,0 +1,39 @@
+"""The one gate before the private parts of xarray, Dask and Zarr decide what a job reads.
+
+`_xarray`, `_dask` and `_census_in_place` translate those parts into reads of our own. Another version
+may give them another meaning under the same names, which no error would show. So with such a version
+xarray reads the cells itself, and the census copies its Dataset. Checks that can only refuse a job,
+as in `_replaced`, `_remote` and `_digest`, are not gated: they are what keeps that route safe.
+"""
+
+import re
+import sys
+
+from .._errors import warn
+
+# The oldest and newest series with which the tests pass. To extend one, change it here and in the
+# `test` extra of pyproject.toml, and run `make test-python`. See journal/one-route.md.
+TESTED = {"xarray": ((2025, 7), (2026, 12)), "dask": ((2025, 7), (2027, 1)), "zarr": ((3, 1), (3, 5))}
+
+
+def _is_tested(package: str) -> bool:
+    """One that is not imported has made none of the script's arrays."""
+    if package not in sys.modules:
+        return True
+    release = re.fullmatch(r"(\d+)\.(\d+)\.\d+", getattr(sys.modules[package], "__version__", ""))
+    oldest, newest = TESTED[package]
+    return release is not None and oldest <= (int(release[1]), int(release[2])) <= newest
+
+
+def untested() -> str | None:
+    """Names a package whose private parts must not be trusted, and the remedy."""
+    for package, (oldest, newest) in TESTED.items():
+        if not _is_tested(package):
+            return (f"Blockwork was not tested with {package} {getattr(sys.modules[package], '__version__', '')}, but "
+                    f"only with {oldest[0]}.{oldest[1]} to {newest[0]}.{newest[1]}")
+    return None
+
+
+def warn_if_untested() -> None:
+    if reason := untested():
+        warn(f"{reason}. So xarray reads the input itself, which gives the same answer more slowly")

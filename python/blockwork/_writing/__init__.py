@@ -1,0 +1,1 @@
+"""A job's outputs: how they are declared, and read back."""

@@ -1,0 +1,105 @@
+"""Opens what a job has written, in a folder or in an object store."""
+
+import atexit
+import contextlib
+import hashlib
+import os
+import shutil
+import tempfile
+from collections.abc import Callable, Iterator
+from typing import TYPE_CHECKING, Any
+
+from .. import _engine
+from .._fingerprint import _identity
+from .._errors import JobFailed
+from ._output_version import replaced, version_of
+from .._reading._replaced import open_afresh
+
+if TYPE_CHECKING:
+    import xarray
+
+_STEP_BYTES = 64 << 20
+
+
+class _Reopener:
+    """xarray closes a file when it has too many open, and later opens whatever then has that name."""
+
+    def __init__(self, opener: Callable, path: str, version: Any) -> None:
+        self._opener, self._path, self._version = opener, path, version
+
+    def refuse_if_replaced(self) -> None:
+        if version_of(self._path) != self._version:
+            raise replaced(self._path)
+
+    def __call__(self, *arguments: Any, **keywords: Any) -> Any:
+        self.refuse_if_replaced()
+        file = self._opener(*arguments, **keywords)
+        self.refuse_if_replaced()
+        return file
+
+
+def _open_file(path: str, **options: Any) -> "xarray.Dataset":
+    version = version_of(path)
+    dataset = open_afresh(path, **options)
+    manager = dataset._close.__self__._manager
+    manager._opener = _Reopener(manager._opener, path, version)
+    manager._opener.refuse_if_replaced()
+    return dataset
+
+
+def local_copy(path: str, folder: str) -> str:
+    """Downloads a single object into `folder`, with a time that stands for its version. A file stays where it is."""
+    if "://" not in path:
+        return path
+    with open(os.path.join(folder, os.path.basename(path)), "wb") as file:
+        size, version = 1, version_of(path)
+        while file.tell() < size:
+            if (excerpt := _engine.read_excerpt(path, file.tell(), _STEP_BYTES)) is None or excerpt[2] != version:
+                raise JobFailed(f"{path} has been replaced or removed")
+            file.write(excerpt[0])
+            size = excerpt[1]
+    stamp = hashlib.sha256(repr((path, version)).encode()).digest()
+    os.utime(file.name, ns=(int.from_bytes(stamp[:8], "big") >> 5,) * 2)  # the same everywhere, and before 1989
+    return file.name
+
+
+@contextlib.contextmanager
+def as_published(path: str, summary: bytes) -> Iterator[str]:
+    """Gives a path from which to read the output with that summary, whatever is given its name meanwhile."""
+    def check() -> None:
+        if not _engine.is_as_published(path, held, summary):
+            raise JobFailed(f"{path} has been replaced or changed since the job wrote it; run it again, with an "
+                            "output that nobody else writes to")
+
+    path, held = path.rstrip("/"), -1
+    with contextlib.ExitStack() as cleanup:
+        folder = cleanup.enter_context(tempfile.TemporaryDirectory(prefix="blockwork-output-"))
+        if "://" in path:
+            readable = path if path.endswith(".zarr") else local_copy(path, folder)
+        else:
+            with contextlib.suppress(FileNotFoundError):
+                cleanup.callback(os.close, held := os.open(path, os.O_PATH))
+            os.symlink(f"/proc/self/fd/{held}", readable := os.path.join(folder, os.path.basename(path)))
+        check()
+        yield readable
+        check()
+
+
+def open_dataset(path: str, **options: Any) -> "xarray.Dataset":
+    """Lazily. A NetCDF file in an object store is first copied to this machine, until the program ends."""
+    import xarray
+
+    is_store = (path := path.rstrip("/")).endswith(".zarr")
+    if is_store:
+        from ._output_stores import open_store  # Zarr is imported only when it is needed
+
+        dataset = xarray.open_dataset(open_store(path), engine="zarr", **options)
+    elif "://" not in path:
+        dataset = _open_file(path, **options)
+    else:
+        atexit.register(shutil.rmtree, folder := tempfile.mkdtemp(prefix="blockwork-output-"), ignore_errors=True)
+        _identity.downloads.add(copy := _identity.absolute(local_copy(path, folder)))
+        dataset = xarray.open_dataset(copy, **options)
+    for variable in dataset.variables.values() if "://" in path else ():
+        variable.encoding["source"] = path
+    return dataset
