@@ -24,6 +24,13 @@ struct Fault {
   std::uint64_t round = 0;
 };
 
+// What a job does about blocks that have no live copy, if its input can be read again. Either way
+// it first pauses and names them.
+enum class OnLoss : std::uint8_t {
+  redo,  // computes them again after a bounded time
+  wait,  // waits for a machine that holds them
+};
+
 // What a job has to work with. Choose the sizes of blocks and windows from it.
 struct Resources {
   int machines = 1;
@@ -38,6 +45,7 @@ struct RunOptions {
   int machines = 1;
   int processes = 0;  // on each machine; 0 shares out the cores
   std::string dir;    // empty for a new one
+  std::string pool;   // the directory of a pool that runs the job; empty for this host
   // A group that may read status and logs, so that colleagues can watch. It is empty by default
   // because logs may hold what a job printed. Name one whose members may all see that. Its cost was
   // not measured (journal/private-files.md).
@@ -46,6 +54,9 @@ struct RunOptions {
   std::uint32_t commit_every = 0;       // in rounds; 0 for auto
   std::string ledger = "dir";
   std::string ledger_ca, ledger_cert, ledger_key;  // files, for an etcd cluster behind https
+  // A shared folder or s3://BUCKET/KEY for a copy of the commits. Empty for the ledger's own place.
+  std::string lasting_copy;
+  OnLoss on_loss = OnLoss::redo;
   // The most that one machine's processes use together. By default, most of what it has.
   std::optional<std::uint64_t> memory_bytes;
   Recovery recovery = Recovery::replay;
@@ -54,6 +65,7 @@ struct RunOptions {
   // The most that a machine keeps of its datasets' chunks. The default is a third of its memory.
   std::optional<std::uint32_t> read_cache_mb;
   double failure_timeout_seconds = 1.5;  // how long a machine may go unheard
+  double grace_seconds = 25;             // how long a machine may take to leave after SIGTERM
   // Prints the outcome as JSON. It is off because people read the default; turn it on for a script.
   // It changes only the form, so nothing was measured and it has no journal entry.
   bool json = false;
