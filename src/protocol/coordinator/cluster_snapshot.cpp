@@ -64,6 +64,11 @@ std::size_t ClusterSnapshot::replicas_needed(std::size_t targets) const {
   return view.members.size() == 1 && settings.may_begin_alone() ? targets : 0;
 }
 
+bool ClusterSnapshot::is_leaving(MachineId machine) const {
+  const std::optional<Heartbeat>& heartbeat = detector.of(view.member(machine)).heartbeat;
+  return heartbeat && heartbeat->leaving;
+}
+
 bool ClusterSnapshot::is_about_to_stop() const {
   return is_any_present(
       [&](const Heartbeat& one) { return one.save_soon && one.version == record.version; });

@@ -38,6 +38,8 @@ struct ClusterSnapshot {
   bool is_commit_at_risk() const;
   // It has been suspected for long enough to prepare for its eviction.
   bool seems_dead(const PeerState& peer) const;
+  // Whether that machine's node has said that it has had notice.
+  bool is_leaving(MachineId machine) const;
   // Whether some node has asked for one last commit.
   bool is_about_to_stop() const;
 
