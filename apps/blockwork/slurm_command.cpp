@@ -128,7 +128,8 @@ class Allocation {
       if (const Step* refused = refused_holder(status)) return relay(*refused, status);
       show(status);
       if (bw::StopSignals::count() == 0) continue;
-      if (!deadline) deadline = bw::Clock::now() + bw::Timeouts::grace_to_save - 1s;
+      if (!deadline)
+        deadline = bw::Clock::now() + bw::Timeouts{.grace = status.grace}.grace_for_launcher();
       ask_to_save(status);
       if (bw::StopSignals::count() > 1 || bw::Clock::now() > *deadline || have_members_left(status))
         stop(status);

@@ -59,12 +59,21 @@ void set_recovery(RunOptions& options, Text text) {
   options.recovery = text == "replay" ? Recovery::replay : Recovery::rollback;
 }
 
-void set_failure_timeout(RunOptions& options, Text text) {
-  const auto [end, error] =
-      std::from_chars(text.data(), text.data() + text.size(), options.failure_timeout_seconds);
+double parse_seconds(Text option, Text text) {
+  double seconds = 0;
+  const auto [end, error] = std::from_chars(text.data(), text.data() + text.size(), seconds);
   if (error != std::errc() || end != text.data() + text.size()) {
-    throw BadInput(fmt::format("--failure-timeout must be a number of seconds, not '{}'", text));
+    throw BadInput(fmt::format("{} must be a number of seconds, not '{}'", option, text));
   }
+  return seconds;
+}
+
+void set_failure_timeout(RunOptions& options, Text text) {
+  options.failure_timeout_seconds = parse_seconds("--failure-timeout", text);
+}
+
+void set_grace(RunOptions& options, Text text) {
+  options.grace_seconds = parse_seconds("--grace", text);
 }
 
 Fault parse_fault(Fault::Kind kind, Text text) {
@@ -165,6 +174,7 @@ class Parser {
         set_recovery);
     add("--failure-timeout", "SECONDS", "how long a machine may go unheard (1.5)",
         set_failure_timeout);
+    add("--grace", "SECONDS", "how long a machine may take to leave after SIGTERM (20)", set_grace);
     add_number("--replay-log", "MB",
                "the most that a worker keeps for replay (256, unless the job says)",
                &RunOptions::replay_log_mb, 0, UINT32_MAX);

@@ -13,6 +13,7 @@
 #include "job/stop_signals.hpp"
 #include "launcher/job_sequence.hpp"
 #include "launcher/launch.hpp"
+#include "launcher/leaving.hpp"
 #include "launcher/printing.hpp"
 #include "launcher/second_plan.hpp"
 #include "runtime/system.hpp"
@@ -167,6 +168,9 @@ Result detail::launch(const Plan& plan, const RunOptions& options, const Finish&
       result = takes_turns() ? run_in_turn(plan, options, finish)
                              : run_job(plan, options, finish, check_outputs(plan, options));
     }
+  } catch (const MachineLeft& left) {
+    say(left.what());
+    if (options.json) print_departure();
   } catch (const std::exception& error) {
     if (options.json) print_failure(error.what());
     throw;

@@ -7,8 +7,11 @@
 #include <atomic>
 #include <chrono>
 #include <csignal>
+#include <ctime>
 #include <mutex>
+#include <optional>
 #include <tuple>
+#include <utility>
 
 #include "runtime/descendants.hpp"
 
@@ -19,7 +22,19 @@ namespace {
 std::atomic<int> count_from_parent = 0;
 std::atomic<int> count_from_others = 0;
 
+using SteadyClock = std::chrono::steady_clock;
+std::atomic<bool> is_interrupted = false;
+std::atomic<SteadyClock::time_point> first_signal_at;
+std::atomic<std::chrono::nanoseconds> grace_of_notice;
+
+std::chrono::nanoseconds grace_left() {
+  if (is_interrupted) return {};
+  return first_signal_at.load() + grace_of_notice.load() - SteadyClock::now();
+}
+
 void count_in(std::atomic<int>& count, int signal) {
+  if (StopSignals::count() == 0) first_signal_at = SteadyClock::now();
+  if (signal == SIGINT) is_interrupted = true;
   if (signal == SIGINT || count == 0) ++count;
 }
 
@@ -77,12 +92,23 @@ LaunchProcesses last_launch;
 std::atomic<pid_t> speaker = 0;        // a forked child is not, and neither is anybody afterwards
 std::atomic<bool> has_launch = false;  // whether a LastWords lives; the handler may outlive it
 
+std::optional<timer_t> end_of_grace;  // sends SIGTERM again
+
+bool put_off_until_end_of_grace() {
+  count_in(count_from_others, SIGTERM);
+  const std::int64_t left_ns = grace_left().count();
+  const itimerspec when{.it_interval = {},
+                        .it_value = {left_ns / 1'000'000'000, left_ns % 1'000'000'000}};
+  return left_ns > 0 && timer_settime(*end_of_grace, 0, &when, nullptr) == 0;
+}
+
 void say_last_words(int signal) {
   if (getpid() != speaker) {
     std::signal(signal, SIG_DFL);
     raise(signal);
     return;
   }
+  if (signal == SIGTERM && has_launch && end_of_grace && put_off_until_end_of_grace()) return;
   std::ignore = write(STDERR_FILENO, last_line.data(), last_line_size);
   if (has_launch) end_launch_from_handler(last_launch);
   _exit(1);
@@ -103,7 +129,8 @@ void take_back_last_words() {
 
 }  // namespace
 
-LastWords::LastWords(const std::string& resume_command, const LaunchProcesses& launch) {
+LastWords::LastWords(const std::string& resume_command, const LaunchProcesses& launch,
+                     std::chrono::nanoseconds grace) {
   const std::lock_guard lock(handlers_mutex);
   is_first_ = speaker != getpid() || !has_launch;
   if (!is_first_) return;
@@ -111,6 +138,12 @@ LastWords::LastWords(const std::string& resume_command, const LaunchProcesses& l
       "blockwork: stopped by a signal; continue with: " + resume_command + "\n";
   last_line_size = line.copy(last_line.data(), last_line.size());
   last_launch = launch;
+  grace_of_notice = grace;
+  sigevent again{};
+  again.sigev_notify = SIGEV_SIGNAL;
+  again.sigev_signo = SIGTERM;
+  if (timer_t timer{}; grace.count() > 0 && timer_create(CLOCK_MONOTONIC, &again, &timer) == 0)
+    end_of_grace = timer;
   has_launch = true;
   speaker = getpid();
   replace_handler(SIG_DFL, say_last_words);
@@ -120,7 +153,13 @@ LastWords::~LastWords() {
   const std::lock_guard lock(handlers_mutex);
   if (!is_first_) return;
   has_launch = false;
+  grace_of_notice = std::chrono::nanoseconds();
+  if (end_of_grace) timer_delete(*std::exchange(end_of_grace, std::nullopt));
   if (StopSignals::count() == 0) take_back_last_words();
+}
+
+void LastWords::keep_to_grace() const {
+  if (is_first_ && end_of_grace && StopSignals::is_notice()) put_off_until_end_of_grace();
 }
 
 StopSignals::StopSignals(Sigint sigint) : sigint_(sigint) {
@@ -151,12 +190,20 @@ QuietStopSignal::~QuietStopSignal() {
 
 int StopSignals::count() { return std::max<int>(count_from_parent, count_from_others); }
 
-void StopSignals::note_request() { count_in(count_from_others, SIGTERM); }
+bool StopSignals::is_notice() { return count() > 0 && !is_interrupted; }
+
+bool StopSignals::must_stop() { return count() > 0 && grace_left().count() <= 0; }
+
+void StopSignals::note_request() {
+  count_in(count_from_others, SIGTERM);
+  is_interrupted = true;
+}
 
 void StopSignals::forget() {
   const std::lock_guard lock(handlers_mutex);
   if (on_terminate.users > 0) return;
   count_from_parent = count_from_others = 0;
+  is_interrupted = false;
   if (!has_launch) take_back_last_words();
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <chrono>
 #include <cstdint>
 #include <string>
 
@@ -26,6 +27,10 @@ class StopSignals {
 
   // The count outlives these objects, so that a program that was asked to stop begins no other job.
   static int count();
+  // Whether a stop has been asked for, and only as a scheduler does it, with no Ctrl-C.
+  static bool is_notice();
+  // As count() > 0, except during the grace that a LastWords gives to a notice.
+  static bool must_stop();
   static void note_request();  // that some other handler has caught
   static void forget();        // unless a job is still running
 
@@ -49,13 +54,20 @@ class QuietStopSignal {
 // SIGINT or SIGTERM that would have killed the process names that command, ends the launch's
 // processes and exits with 1 instead. Of several at once, the first counts.
 //
+// With a `grace`, SIGTERM does so only once that is over. The other machines may need this one to
+// publish the result, and may have had notice too.
+//
 // Once a stop has been asked for, the handler stays until StopSignals::forget(), since the error
 // that names the command has yet to be printed.
 class LastWords {
  public:
-  LastWords(const std::string& resume_command, const LaunchProcesses& launch);
+  LastWords(const std::string& resume_command, const LaunchProcesses& launch,
+            std::chrono::nanoseconds grace = {});
   LastWords(const LastWords&) = delete;
   ~LastWords();
+
+  // Call it once other handlers are gone, which may have counted a notice.
+  void keep_to_grace() const;
 
  private:
   bool is_first_ = false;

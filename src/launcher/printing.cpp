@@ -72,6 +72,10 @@ void print_delivery_elsewhere(std::string_view machine) {
          {"seconds", in_thousandths(seconds_since_process_start())}});
 }
 
+void print_departure() {
+  print({{"state", "left"}, {"seconds", in_thousandths(seconds_since_process_start())}});
+}
+
 void print_failure(std::string_view reason) {
   print({{"state", "failed"},
          {"reason", reason},

@@ -10,6 +10,7 @@ namespace bw {
 // The lines that --json prints.
 void print_outcome(const Result& result);
 void print_delivery_elsewhere(std::string_view machine);
+void print_departure();
 void print_failure(std::string_view reason);
 
 // Prints a line on standard error for each merge whose schedule was chosen automatically.

@@ -67,7 +67,7 @@ void StripeServer::serve_while_needed() const {
   std::optional<Bytes> sign_of_life;
   for (Time heard_at = lease_clock();
        lease_clock() - heard_at < registers->scaled(Timeouts::role_timeout) &&
-       StopSignals::count() == 0;) {
+       !StopSignals::must_stop();) {
     std::this_thread::sleep_for(LeaseRenewal::interval);
     const std::optional<Bytes> sign = Onlooker::sign_of_holders(*registers, run_);
     if (sign && std::exchange(sign_of_life, sign) != sign) heard_at = lease_clock();

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "protocol/coordinator/commit_planner.hpp"
+#include "protocol/coordinator/departures.hpp"
 #include "protocol/coordinator/membership_policy.hpp"
 #include "protocol/coordinator/move_planner.hpp"
 #include "protocol/coordinator/recovery_planner.hpp"
@@ -29,6 +30,9 @@ class Coordinator {
   void on_pong(const Pong& pong);
   void tick();
 
+  // Whether it has proposed to pass its role to that node.
+  bool has_named(NodeInstanceId successor) const { return successor_ == successor; }
+
  private:
   void decide();
   void deal(const ClusterSnapshot& cluster);
@@ -36,11 +40,13 @@ class Coordinator {
   std::optional<Record> commit(const ClusterSnapshot& cluster);
   std::optional<Record> change_epoch(const ClusterSnapshot& cluster);
   std::optional<Record> evict_straggler(const ClusterSnapshot& cluster);
+  Departures departures(const ClusterSnapshot& cluster) const;
   Burdens burdens_after(const ClusterSnapshot& cluster, const EpochChange& change) const;
   void publish_status(const ClusterSnapshot& cluster);
 
   const Record& record() const { return ledger_.record(); }
   bool is_small() const { return failure_detector_.peers().size() <= Settings().relay_width; }
+  bool is_saving() const;
   bool is_running() const { return record().view->started() && !recovery_.is_paused(); }
 
   NodeContext& context_;
@@ -48,6 +54,7 @@ class Coordinator {
   RecordVersions versions_;
   bool has_news_ = false;  // news has come since the last decision
   Time decided_at_{};
+  std::optional<NodeInstanceId> successor_;
 
   FailureDetector failure_detector_;
   LinkMonitor links_;

@@ -22,6 +22,8 @@ std::string_view name_of(Event event) {
     case Event::schedule: return "schedule";
     case Event::round: return "round";
     case Event::result_made: return "result-made";
+    case Event::handover: return "handover";
+    case Event::may_stop: return "may-stop";
     case Event::quarantine: return "quarantine";
     case Event::release: return "release";
     case Event::duplicate: return "duplicate";
@@ -30,6 +32,8 @@ std::string_view name_of(Event event) {
     case Event::takeover_with_votes: return "takeover-with-votes";
     case Event::outsider: return "outsider";
     case Event::rejoin: return "rejoin";
+    case Event::notice: return "notice";
+    case Event::left: return "left";
     case Event::worker_ended: return "worker-ended";
     case Event::worker_stopped: return "worker-stopped";
     case Event::worker_blocked: return "worker-blocked";

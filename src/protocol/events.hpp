@@ -26,6 +26,8 @@ enum class Event : std::uint8_t {
   schedule,     // A schedule is chosen for a merge.
   round,        // Every block has finished one of the first rounds.
   result_made,  // Every part of the result has been made, and waits for its replicas.
+  handover,     // The coordinator passes its role to another machine.
+  may_stop,     // The job does not go on, and those that leave have saved all that they can.
   quarantine,
   release,    // A quarantine ends.
   duplicate,  // Idle machines make another attempt at a segment.
@@ -36,6 +38,8 @@ enum class Event : std::uint8_t {
   takeover_with_votes,
   outsider,        // This node cannot reach the coordinator, and adds its address to the record.
   rejoin,          // This machine was evicted, and starts new workers.
+  notice,          // This machine is to be taken away.
+  left,            // The job goes on without it.
   worker_ended,    // A worker process has died or stopped.
   worker_stopped,  // A worker no longer runs at all, as after SIGSTOP.
   worker_blocked,  // A worker is blocked outside any callback.

@@ -59,6 +59,21 @@ bool admits_an_incarnation_once(const View& before, const View& next) {
          before.members.end();
 }
 
+// A machine leaves only if each part of the commit that lists it also lists a live member.
+bool leaves_no_last_replica(const Record& before, const Record& next) {
+  const auto leaves = [&](MachineId one) {
+    return next.view->member(one).has_left && !before.view->member(one).has_left;
+  };
+  const auto is_alive = [&](MachineId one) { return next.view->member(one).alive; };
+  const auto is_safe = [&](const Shard* shard) {
+    return std::ranges::none_of(shard->holders, leaves) ||
+           std::ranges::any_of(shard->holders, is_alive);
+  };
+  return !next.commit || (std::ranges::all_of(next.commit->logs(), is_safe) &&
+                          std::ranges::all_of(next.commit->shards,
+                                              [&](const Shard& one) { return is_safe(&one); }));
+}
+
 bool places_each_block_on_a_live_worker(const View& view, std::uint32_t block_count) {
   BlockId covered;
   for (const Placement::Range& range : view.placement.ranges) {
@@ -128,6 +143,7 @@ void require_valid_successor(const Record& before, const Record& next, std::uint
   }
   if (next.view != before.view) {
     BW_REQUIRE(admits_an_incarnation_once(*before.view, *next.view));
+    BW_REQUIRE(leaves_no_last_replica(before, next));
     BW_REQUIRE(places_each_block_on_a_live_worker(*next.view, block_count));
     BW_REQUIRE(places_blocks_only_in_the_launch(next));
     BW_REQUIRE(waits_only_if_none_may_work(next));

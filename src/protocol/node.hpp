@@ -37,6 +37,8 @@ class Node {
 
   // Asks for one commit as soon as possible, because the job is about to be stopped.
   void save_soon();
+  // This machine is to be taken away. It may go once the record says that it has left or may stop.
+  void on_notice();
 
   const Record& record() const { return ledger_.record(); }
 
@@ -49,6 +51,7 @@ class Node {
   void for_each_transfer(const std::function<void(Transfer&)>& visit);
   void measure_congestion();
   bool is_idle() const;
+  bool wants_commit() const;
   void begin_incarnation();
   void configure_workers();
   Heartbeat make_heartbeat() const;
@@ -84,6 +87,11 @@ class Node {
   Checkpoint checkpoint_;
   OutageTracker outages_;
   std::optional<std::uint64_t> save_after_commits_;
+  struct Notice {
+    Time at;         // on the host's clock
+    Round finished;  // what this machine had finished by then, which a commit is to cover
+  };
+  std::optional<Notice> notice_;
   CongestionTracker congestion_;
   Time worked_at_{};  // when the workers last ran a callback or reported, or bulk data last came
   Heartbeat sent_;    // the last heartbeat

@@ -34,6 +34,11 @@ std::vector<const Member*> View::sample() const {
 
 std::size_t View::count_alive() const { return std::ranges::count(members, true, &Member::alive); }
 
+bool View::has_left(NodeInstanceId node) const {
+  return std::ranges::any_of(
+      members, [&](const Member& one) { return one.has_left && one.node.instance == node; });
+}
+
 const Shard& Commit::log(LogId id) const {
   static const Shard empty;
   if (id == main_log) return output;

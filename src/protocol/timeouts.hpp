@@ -16,7 +16,7 @@ using Duration = std::chrono::nanoseconds;
 using Time = std::chrono::nanoseconds;          // on one process's steady clock
 using Seconds = std::chrono::duration<double>;  // for estimates
 
-// A job's Settings hold one of these. It has two settings; the functions derive durations from
+// A job's Settings hold one of these. It has a few settings; the functions derive durations from
 // them, and the static members do not depend on them. Where one duration must be shorter than
 // another, say so in are_ordered().
 struct Timeouts {
@@ -33,6 +33,10 @@ struct Timeouts {
   static constexpr Duration default_disk = 30s;
   Duration disk = default_disk;
   std::uint32_t machines = 1;  // in the job
+  // A machine is gone this long after SIGTERM. It is `--grace`.
+  static constexpr Duration default_grace = 20s;
+  static constexpr Duration max_grace = 24h;
+  Duration grace = default_grace;
 
   static constexpr Timeouts for_job(std::uint32_t machines, Duration failure = default_failure) {
     return {.failure = failure, .machines = machines};
@@ -138,8 +142,17 @@ struct Timeouts {
   // In a loop whose callbacks take this long, a worker keeps its blocks in step. Otherwise some
   // would run many rounds ahead, and a checkpoint would have to wait for the rest to catch up.
   static constexpr Duration slow_callback = 250ms;
-  // After SIGTERM a node asks for a commit, and stays this long to help with it.
-  static constexpr Duration grace_to_save = 20s;
+
+  // ---- Notices
+
+  // Notices to many machines do not come at one moment, so none is let go sooner than this. It
+  // would otherwise say that the job goes on, and be missing as a holder of the last commit.
+  constexpr Duration notices_gather() const { return std::min<Duration>(1s, grace / 4); }
+  // A machine that is still needed this long after its notice gives up its unsaved work. After the
+  // second its launcher ends it anyway, and after the third `blockwork slurm` waits no longer.
+  constexpr Duration grace_for_work() const { return grace * 3 / 4; }
+  constexpr Duration grace_for_node() const { return grace * 9 / 10; }
+  constexpr Duration grace_for_launcher() const { return grace * 19 / 20; }
 
   // ---- Jobs that slide
 

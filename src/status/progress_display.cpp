@@ -104,7 +104,7 @@ void ProgressDisplay::announce_changes(const Status& status) {
   }
   for (const Status::Machine& machine : status.machines) {
     if (!machine.alive && lost_.insert(machine.name).second) {
-      announce(fmt::format("lost touch with {}", machine.name));
+      announce(machine.has_left ? machine.name + " has left" : "lost touch with " + machine.name);
     } else if (machine.alive && lost_.erase(machine.name) > 0) {
       announce(fmt::format("{} is back", machine.name));
     }

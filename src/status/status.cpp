@@ -79,6 +79,7 @@ void add_status(Status& status, const CoordinatorStatus& coordinator_status, con
         "with "
         "--unchanged; otherwise stop all, and resume them with --from-start";
   }
+  status.grace = coordinator_status.grace;
   status.awaits_word = coordinator_status.awaits_word;
   status.missing = coordinator_status.missing;
   status.missing_holders = holders_of_missing(coordinator_status, record);
@@ -189,7 +190,8 @@ Status status_of(const LedgerReading& reading) {
   for (const Member& member : record.view->members) {
     std::vector<std::int32_t> pids = {member.node.pid};
     pids.insert(pids.end(), member.worker_group.pids.begin(), member.worker_group.pids.end());
-    status.machines.push_back({member.node.name, member.alive, pids, member.node.store});
+    status.machines.push_back(
+        {member.node.name, member.alive, pids, member.node.store, member.has_left});
   }
   if (record.commit && record.commit->replicated) status.committed_round = record.commit->round;
   if (record.commit) status.round = record.commit->round;
@@ -294,8 +296,9 @@ std::string as_json(const Status& status) {
     missing.push_back({range.first.value, range.end.value - 1});
   }
   Json machines = Json::array();
-  for (const auto& [name, alive, pids, store] : status.machines) {
+  for (const auto& [name, alive, pids, store, has_left] : status.machines) {
     machines.push_back({{"name", name}, {"alive", alive}, {"pids", pids}, {"store", store}});
+    if (has_left) machines.back()["left"] = true;
   }
   Json quarantined = Json::array();
   for (const auto& [name, reason, failures, seconds] : status.quarantines) {
@@ -374,9 +377,11 @@ std::string as_text(const Status& status) {
   for (const LongCallback& one : status.long_callbacks) line("waiting", describe(one, status));
   const std::string_view survivor = status.running ? "alive" : "ended";
   for (const Status::Machine& machine : status.machines) {
-    line(machine.name,
-         fmt::format("{:<5}  node {}, {} workers, {}", machine.alive ? survivor : "dead",
-                     machine.pids.front(), machine.pids.size() - 1, machine.store));
+    line(machine.name, fmt::format("{:<5}  node {}, {} workers, {}",
+                                   machine.alive      ? survivor
+                                   : machine.has_left ? "left"
+                                                      : "dead",
+                                   machine.pids.front(), machine.pids.size() - 1, machine.store));
   }
   return text;
 }

@@ -12,6 +12,7 @@ struct Status {
     bool alive = false;              // of a job that has ended: it was, at the end
     std::vector<std::int32_t> pids;  // the node's first
     std::string store;
+    bool has_left = false;  // on its notice
   };
 
   struct Quarantine {
@@ -31,6 +32,7 @@ struct Status {
   bool saving = true;
   bool does_commit_count = true;  // see as_shown()
   Seconds unsaved{};              // how much of the run a rollback would repeat
+  Duration grace = Timeouts::default_grace;
   std::string coordinator;
   BlockRanges missing;
   std::vector<std::string> missing_holders;  // the machines that held those blocks' replicas

@@ -32,6 +32,9 @@ SelectType=select/linear
 SchedulerParameters=batch_sched_delay=0,sched_interval=1
 ReturnToService=2
 PartitionName=all Nodes=ALL Default=YES State=UP
+PreemptType=preempt/partition_prio
+PreemptMode=REQUEUE
+PartitionName=urgent Nodes=ALL PriorityTier=2 State=UP
 """
 
 # Any other state passes, such as the SIGNALING that a running job shows for a moment.
@@ -78,7 +81,7 @@ class Slurm:
         self._start("slurmctld", "slurmctld -D")
         for node in self._nodes:
             self._start(node, "slurmd -D -N", node)
-        wait_until(lambda: self.run("sinfo -hN -o %T", check=False).split() == ["idle"] * len(self._nodes),
+        wait_until(lambda: self.run("sinfo -hN -p all -o %T", check=False).split() == ["idle"] * len(self._nodes),
                    "Slurm's nodes")
 
     def _start(self, name, *command):

@@ -152,6 +152,28 @@ def test_a_requeued_job_continues_from_its_commit(slurm):
     assert iterations_after_a_requeue(slurm, batch) > 1
 
 
+def test_a_preempted_job_commits_and_goes_on_when_it_has_nodes_again(slurm):
+    batch = slurm.submit(ROOT / "examples/preemptible.sbatch", *gated_job(slurm), "--commit 100000000")
+    finished = wait_for(batch, lambda status: status["round"] > 10)["round"]
+    assert slurm.submit("--partition urgent --wrap true").wait() == "COMPLETED"
+    assert json.loads(blockwork("status --json", batch.dir).stdout)["committed_round"] >= finished
+    (slurm.dir / "gate").touch()
+    batch.start_again()
+    assert batch.wait() == "COMPLETED", batch.output("err")
+    assert json.loads(batch.output("out").splitlines()[-1])["iterations"] > 1
+
+
+def test_a_node_that_gets_notice_leaves_and_the_others_give_the_answer(slurm):
+    batch = slurm.submit(SCRIPT, *gated_job(slurm), "--failure-timeout 10")
+    status = wait_for(batch, lambda status: status["round"] > 10)
+    node = next(one["pids"][0] for one in status["machines"] if one["name"] == status["coordinator"])
+    launcher = next(parent for pid, parent, _ in process_table() if pid == node)
+    os.kill(launcher, signal.SIGTERM)
+    wait_until(lambda: launcher not in slurm.processes(), "the machine to leave")
+    (slurm.dir / "gate").touch()
+    assert outcome(batch)["recoveries"] == 0
+
+
 def test_an_interrupt_with_stores_on_the_nodes(slurm):
     batch = slurm.submit("--no-kill --wrap", Path(" ".join(words(
         "exec blockwork slurm --store", slurm.dir / "local", "--", *gated_job(slurm), "--commit 100000000"))))

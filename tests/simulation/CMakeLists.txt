@@ -20,6 +20,7 @@ target_link_libraries(simulation_stories PRIVATE stories simulator GTest::gtest_
 set(first_seed_with_windows 1000000000)  # as in scenario.hpp
 set(first_seed_with_a_bad_machine 500000000)
 set(first_seed_with_output 5000000000)
+set(first_seed_with_notices 49000000000)
 set(first_seed_with_spilling 250000000)
 set(first_seed_with_stripes_and_output 55000000000)
 set(first_seed_with_stripes_and_everything 65937500000)
@@ -41,6 +42,7 @@ if(BLOCKWORK_SANITIZE)
   set(bad_machine_campaign --seeds 200)
   set(output_campaign --seeds 300)
   set(stripes_campaign --seeds 300)
+  set(notices_campaign --seeds 200)
   set(spilling_campaign --seeds 200)
   set(everything_campaign --seeds 100)
   set(timeouts_campaign --seeds 100)
@@ -57,6 +59,7 @@ else()
   set(bad_machine_campaign --seeds 5000)
   set(output_campaign --seeds 10000 --must-reach ${CMAKE_CURRENT_SOURCE_DIR}/rare_output_paths.txt)
   set(stripes_campaign --seeds 4000 --must-reach ${CMAKE_CURRENT_SOURCE_DIR}/rare_stripe_paths.txt)
+  set(notices_campaign --seeds 3000 --must-reach ${CMAKE_CURRENT_SOURCE_DIR}/rare_notice_paths.txt)
   set(spilling_campaign --seeds 4000)
   set(everything_campaign --seeds 2000 --must-reach ${CMAKE_CURRENT_SOURCE_DIR}/rare_spill_paths.txt)
   set(timeouts_campaign --seeds 3000)
@@ -73,6 +76,8 @@ add_test(NAME Simulation.SeedsWithABadMachine
          COMMAND simulate --processes 8 --first ${first_seed_with_a_bad_machine} ${bad_machine_campaign})
 add_test(NAME Simulation.SeedsWithOutput
          COMMAND simulate --processes 8 --first ${first_seed_with_output} ${output_campaign})
+add_test(NAME Simulation.SeedsWithNotices
+         COMMAND simulate --processes 8 --first ${first_seed_with_notices} ${notices_campaign})
 add_test(NAME Simulation.SeedsWithSpilling
          COMMAND simulate --processes 8 --first ${first_seed_with_spilling} ${spilling_campaign})
 add_test(NAME Simulation.SeedsWithEverything
@@ -97,7 +102,7 @@ add_test(NAME Simulation.SeedsOfPublishing
          COMMAND simulate --processes 8 --first ${first_seed_of_publishing} ${publishing_campaign})
 set_tests_properties(Simulation.Seeds Simulation.SeedsOfPublishing
                      Simulation.SeedsWithWindows Simulation.SeedsWithABadMachine
-                     Simulation.SeedsWithOutput Simulation.SeedsWithSpilling
+                     Simulation.SeedsWithOutput Simulation.SeedsWithNotices Simulation.SeedsWithSpilling
                      Simulation.SeedsWithEverything Simulation.SeedsWithTimeouts
                      Simulation.SeedsWithEverythingAndTimeouts
                      Simulation.SeedsWithAPartialFault Simulation.SeedsWithAPartialFaultAndOutput

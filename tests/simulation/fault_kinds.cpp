@@ -1,5 +1,7 @@
 #include "fault_kinds.hpp"
 
+#include "notices.hpp"
+
 namespace bw::sim {
 namespace {
 
@@ -330,6 +332,8 @@ constexpr std::array fault_kinds{
     FaultKind{"ledger-read-only", 0, true, ledger_read_only},
     FaultKind{"inbound-partition", 0, true, cannot_be_dialled},
     FaultKind{"wiped-store", 0, false, wiped_store},
+    FaultKind{"notice", 0, true, give_notice},
+    FaultKind{"notice-to-all", 0, true, give_notice_to_all},
     FaultKind{"save-soon", 1, false, save_soon},
 };
 

@@ -118,7 +118,7 @@ void Faults::strike(Machine* actor) {
     });
   } else if (!is_harmless) {
     repairs_.push_back(std::move(undo));
-    hindered_ = hindered_ || !is_death(fault.kind);
+    hindered_ = hindered_ || !(is_death(fault.kind) || fault.kind.starts_with("notice"));
   }
   arm();
 }

@@ -2,6 +2,8 @@
 
 #include <fmt/ranges.h>
 
+#include "notices.hpp"
+
 namespace bw::sim {
 namespace {
 
@@ -207,6 +209,8 @@ Scenario draw_scenario(std::uint64_t seed) {
     const bool slides = seed >= first_seed_with_stripes + count;
     return with_stripes(draw_scenario(seed % count + (slides ? first_seed_with_sliding : 0)));
   }
+  if (seed / 1'000'000'000 == first_seed_with_notices / 1'000'000'000)
+    return draw_with_notices(seed);
   Random random(mix(seed, 0));
   Scenario scenario{.seed = seed, .hardware = draw_hardware(random)};
   scenario.job = draw_job(random, scenario.hardware.workers_by_machine.size());

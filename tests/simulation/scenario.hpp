@@ -23,6 +23,8 @@ inline constexpr std::uint64_t first_seed_with_windows = 1'000'000'000;
 inline constexpr std::uint64_t first_seed_with_a_bad_machine = 500'000'000;
 // From this seed on, they also write output while they run.
 inline constexpr std::uint64_t first_seed_with_output = 5'000'000'000;
+// In the billion seeds from this one on, machines are taken away with notice.
+inline constexpr std::uint64_t first_seed_with_notices = 49'000'000'000;
 // From this seed on, within each half billion, memory runs short and blocks are spilled.
 inline constexpr std::uint64_t first_seed_with_spilling = 250'000'000;
 // From this seed on, within each quarter billion, the timeouts differ from their defaults.

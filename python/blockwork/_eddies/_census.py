@@ -267,7 +267,13 @@ def _run(words: list[str], handover: str, advice: Callable[[], bytes], prints: b
         elif job.returncode < 0:
             reason = f"the census was ended by a signal: {signal.strsignal(-job.returncode)}"
         raise (BadInput if job.returncode == 2 else JobFailed)(reason)
-    return json.loads(printed)
+    outcome = json.loads(printed)
+    if outcome["state"] == "left":
+        if signal.SIGINT in received:
+            raise JobFailed(os.fsdecode(advice()))
+        sys.stdout.flush()
+        os._exit(0)  # not even `except BaseException` may take the script past a job that is not done
+    return outcome
 
 
 def _stop_at_once(job: subprocess.Popen) -> None:

@@ -17,7 +17,7 @@ struct Burdens {
 };
 
 // The machines of `view` that may get blocks, which are those in the best standing that any has. A
-// failing disk counts most against a machine, and then its Standing::demerits.
+// notice counts most against a machine, then a failing disk, and then its Standing::demerits.
 std::vector<Capacity> capacities(const ClusterSnapshot& cluster, const View& view,
                                  const Health& health, const Burdens& burdens);
 

@@ -24,6 +24,9 @@ ClusterSnapshot::ClusterSnapshot(const NodeContext& context, const Record& recor
       heartbeats(current_heartbeats()),
       total(total_progress()),
       replicas(detector, standings, view, record, now),
+      is_any_leaving(is_any_present(&Heartbeat::leaving)),
+      goes_on(
+          std::ranges::any_of(replicas.staying(), [&](MachineId one) { return may_work(one); })),
       notes_(notes) {}
 
 const Heartbeat* ClusterSnapshot::current_heartbeat(const Member& member) const {
@@ -70,8 +73,10 @@ bool ClusterSnapshot::is_leaving(MachineId machine) const {
 }
 
 bool ClusterSnapshot::is_about_to_stop() const {
-  return is_any_present(
-      [&](const Heartbeat& one) { return one.save_soon && one.version == record.version; });
+  return is_any_present([&](const Heartbeat& one) {
+    const bool has_work = one.progress.slowest.has_value();
+    return (one.leaving && goes_on ? has_work : one.save_soon) && one.version == record.version;
+  });
 }
 
 bool ClusterSnapshot::seems_dead(const PeerState& peer) const {

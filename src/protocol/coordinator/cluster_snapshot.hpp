@@ -40,7 +40,7 @@ struct ClusterSnapshot {
   bool seems_dead(const PeerState& peer) const;
   // Whether that machine's node has said that it has had notice.
   bool is_leaving(MachineId machine) const;
-  // Whether some node has asked for one last commit.
+  // Whether some node has asked for one last commit, or needs one to hand its work over.
   bool is_about_to_stop() const;
 
   // Describes the record that this decision proposes. It is logged only if the ledger takes that.
@@ -71,6 +71,10 @@ struct ClusterSnapshot {
   const std::vector<MemberHeartbeat> heartbeats;  // the current ones, by rising id
   const std::optional<Progress> total;            // only if every live member has a current one
   const ReplicaMap replicas;
+  const bool is_any_leaving;
+  // Some machine that has had no notice can both work and save. If none can, notices cost their
+  // machines no blocks, since those have nowhere to go.
+  const bool goes_on;
 
  private:
   std::vector<MemberHeartbeat> current_heartbeats() const;

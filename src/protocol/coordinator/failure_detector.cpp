@@ -31,6 +31,7 @@ void FailureDetector::on_view(const View& view, Generation generation) {
         peers_.try_emplace(node.name, PeerState{.node = node, .heard_at = context_.now})
             .first->second;
     peer.machine = MachineId(i);
+    if (view.members[i].has_left) peer.left_as = node.instance;
     index_[node.name] = &peer;
   }
   observers_ = std::clamp<std::size_t>(view.count_alive(), 2, 3) - 1;

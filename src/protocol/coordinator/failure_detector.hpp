@@ -29,6 +29,7 @@ struct PeerState {
   std::optional<Time> returned_at{};
   std::optional<Address> relay{};  // through which its last heartbeat came, unless it is in doubt
   std::uint32_t processes = 0;     // how many node processes have been heard under this name
+  std::optional<NodeInstanceId> left_as{};  // the last of those that has left the job
 
   // Each observer's latest suspicion and its time; and since when those have added up to a doubt.
   std::map<NodeInstanceId, std::pair<Suspicion::Kind, Time>> suspicions{};
@@ -74,8 +75,10 @@ class FailureDetector {
   Time last_arrival() const { return last_arrival_; }
   Congestion worst_congestion() const;
 
-  // Whether the node has sent a heartbeat, and is not silent.
-  bool present(const PeerState& peer) const { return peer.heartbeat && !peer.silent_at; }
+  // Whether the node has sent a heartbeat, and has neither fallen silent nor left.
+  bool present(const PeerState& peer) const {
+    return peer.heartbeat && !peer.silent_at && peer.left_as != peer.node.instance;
+  }
   // See CoordinatorStatus::reached and CoordinatorStatus::heard.
   std::uint32_t count_reached(const View& view) const;
   std::uint32_t count_heard() const;

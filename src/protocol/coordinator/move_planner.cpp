@@ -16,6 +16,15 @@ bool is_placed_anew(const ClusterSnapshot& cluster) {
          cluster.view.count_alive() > 1;
 }
 
+BlockRanges blocks_to_hand_over(const ClusterSnapshot& cluster) {
+  if (!cluster.goes_on || !cluster.is_any_leaving) return {};
+  std::vector<BlockRange> blocks;
+  for (const Placement::Range& range : cluster.view.placement.ranges) {
+    if (cluster.is_leaving(range.worker.machine)) blocks.push_back(range.blocks);
+  }
+  return normalized(std::move(blocks));
+}
+
 std::vector<StragglerDetector::Sample> straggler_samples(const ClusterSnapshot& cluster) {
   const View& view = cluster.view;
   std::vector<double> blocks(view.members.size());
@@ -80,12 +89,15 @@ void MovePlanner::observe_iterations(const ClusterSnapshot& cluster) {
 }
 
 bool MovePlanner::move_pays(const ClusterSnapshot& cluster) const {
+  if (!blocks_to_hand_over(cluster).empty()) return cluster.total && !cluster.total->finished;
   const Seconds commit_cost = checkpoints_.policy().cost(
       checkpoints_.expected_size(checkpoint_size(cluster), cluster.plan.has_windows()));
   return rebalancer_.move_pays(commit_cost, cluster.now);
 }
 
 void MovePlanner::move_blocks(const ClusterSnapshot& cluster, Record& next) {
+  if (const BlockRanges blocks = blocks_to_hand_over(cluster); !blocks.empty())
+    return hand_over(cluster, blocks, next);
   rebalancer_.on_move();
   std::vector<float> costs(cluster.block_count());
   for (const auto& [machine, heartbeat] : cluster.heartbeats) {
@@ -111,6 +123,20 @@ void MovePlanner::move_blocks(const ClusterSnapshot& cluster, Record& next) {
   }
   cluster.note_if_recorded(Event::move, why);
   next.counters.blocks_moved += count;
+  next.view = std::make_shared<View>(std::move(moved));
+}
+
+void MovePlanner::hand_over(const ClusterSnapshot& cluster, const BlockRanges& blocks,
+                            Record& next) {
+  rebalancer_.on_recovery();
+  rebalancer_.observe_nothing(cluster.now);
+  View moved = cluster.view;
+  moved.epoch = moved.epoch + 1;
+  moved.placement = reassign(moved.placement, blocks, cluster.plan.hints,
+                             capacities(cluster, moved, next.health, burdens_), moved.epoch);
+  cluster.note_if_recorded(
+      Event::move, fmt::format("{} blocks, from machines that are leaving", count_blocks(blocks)));
+  next.counters.blocks_moved += count_blocks(blocks);
   next.view = std::make_shared<View>(std::move(moved));
 }
 

@@ -8,9 +8,9 @@
 
 namespace bw {
 
-// Moves blocks that stay hot, sit on a slow machine, or could go to an idle one. It feeds the
-// Rebalancer and the StragglerDetector, and carries out what they decide. A move is the same
-// operation as a recovery: all blocks wait at a checkpoint, and the epoch that comes with its
+// Moves blocks that stay hot, sit on a slow or leaving machine, or could go to an idle one. It
+// feeds the Rebalancer and the StragglerDetector, and carries out what they decide. A move is the
+// same operation as a recovery: all blocks wait at a checkpoint, and the epoch that comes with its
 // commit restores some of them elsewhere.
 //
 // Between two windows the blocks hold next to nothing. So a job that goes by windows is placed
@@ -38,6 +38,7 @@ class MovePlanner {
  private:
   void observe_iterations(const ClusterSnapshot& cluster);
   void observe_windows(const ClusterSnapshot& cluster);
+  void hand_over(const ClusterSnapshot& cluster, const BlockRanges& blocks, Record& next);
   bool is_about_to_shed_blocks(const Heartbeat& heartbeat) const;
 
   Host& host_;

@@ -83,7 +83,7 @@ bool restores_from_non_member(const ClusterSnapshot& cluster) {
 bool evicts_a_sound_machine(const ClusterSnapshot& cluster, const EpochChange& change) {
   for (std::size_t i = 0; i < change.evicted.size(); ++i) {
     const std::string& name = cluster.view.members[i].node.name;
-    if (change.evicted[i] &&
+    if (change.evicted[i] && !change.view.members[i].has_left &&
         cluster.standings.of(name, cluster.record.health, cluster.now).demerits ==
             Standing().demerits)
       return true;

@@ -34,7 +34,21 @@ ReplicaMap::ReplicaMap(const FailureDetector& detector, const Standings& standin
     const Standing::Replicas replicas = standings.of(peer.node.name, record.health, now).replicas;
     (replicas == Standing::Replicas::none ? flapping_ : targets_).push_back(machine);
     if (replicas == Standing::Replicas::welcome) preferred_.push_back(machine);
+    if (replicas != Standing::Replicas::none && !heartbeat.leaving) staying_.push_back(machine);
   }
+  spare_leavers();
+}
+
+void ReplicaMap::spare_leavers() {
+  if (staying_.empty() || staying_.size() == targets_.size()) return;
+  std::erase_if(preferred_, [&](MachineId one) { return peer(one)->heartbeat->leaving; });
+  (staying_.size() == 1 ? preferred_ : targets_) = staying_;
+}
+
+std::vector<MachineId> ReplicaMap::staying_holders(Hash manifest) const {
+  std::vector<MachineId> found = holders(manifest);
+  std::erase_if(found, [&](MachineId one) { return !std::ranges::binary_search(staying_, one); });
+  return found;
 }
 
 const std::vector<MachineId>& ReplicaMap::holders(Hash manifest) const {

@@ -24,6 +24,9 @@ class ReplicaMap {
   const std::vector<MachineId>& targets() const { return targets_; }
   const std::vector<MachineId>& preferred() const { return preferred_; }
   const std::vector<MachineId>& flapping() const { return flapping_; }
+  // The targets that have had no notice. The others are targets only while these are too few.
+  const std::vector<MachineId>& staying() const { return staying_; }
+  std::vector<MachineId> staying_holders(Hash manifest) const;
 
   // A machine's place in the order of names, which the ids have only until a machine joins late.
   std::size_t place_of(MachineId machine) const { return places_[machine.value]; }
@@ -36,6 +39,8 @@ class ReplicaMap {
   std::shared_ptr<const Commit> with_holders(const std::shared_ptr<const Commit>& commit) const;
 
  private:
+  void spare_leavers();
+
   std::map<Hash, std::vector<MachineId>> holders_;
   std::vector<const PeerState*> present_;  // by machine; null if it is not
   std::vector<bool> up_to_date_;           // by machine: whether it knows the present generation
@@ -43,6 +48,7 @@ class ReplicaMap {
   std::vector<MachineId> targets_;
   std::vector<MachineId> preferred_;
   std::vector<MachineId> flapping_;
+  std::vector<MachineId> staying_;
 };
 
 }  // namespace bw

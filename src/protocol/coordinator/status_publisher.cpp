@@ -77,6 +77,7 @@ void StatusPublisher::publish(const ClusterSnapshot& cluster, const Situation& s
              .no_room = std::move(no_room),
              .heard = cluster.detector.count_heard(),
              .cannot_write = situation.cannot_write,
+             .grace = cluster.settings.timeouts.grace,
              .awaits_second_store = situation.awaits_second_store,
              .awaits_word = situation.awaits_word};
   if (situation.missing.empty()) status_.missing_logs.clear();

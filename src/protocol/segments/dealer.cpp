@@ -73,13 +73,16 @@ void Dealer::update(const ClusterSnapshot& cluster, const Burdens& burdens,
     knows_all_attempts_ = true;
   }
   table_.absorb(cluster);
+  if (cluster.goes_on) table_.withdraw_from_leavers(cluster);
   accept(cluster);
   committer_.consider(cluster, table_, history);
 
   Hands hands(cluster, table_, burdens);
   blocks_moved_ += deal_lost_segments(cluster, table_, hands) * cluster.block_count();
   const std::int64_t first_new = table_.end();
-  deal_new_segments(cluster, table_, hands);
+  // If all leave, they read no more input than their last commit needs.
+  const bool do_all_leave = !cluster.goes_on && cluster.is_any_leaving;
+  if (!do_all_leave || table_.segments().empty()) deal_new_segments(cluster, table_, hands);
   // After a rollback, or under a new coordinator, those may have been dealt before.
   blocks_moved_ +=
       (std::clamp(ever_dealt_, first_new, table_.end()) - first_new) * cluster.block_count();

@@ -246,6 +246,17 @@ std::int64_t Keeper::count_queued() const {
   return count;
 }
 
+std::int64_t Keeper::end_of_computed() const {
+  std::int64_t end = 0;
+  for (const Works* works : {&open_, &accepted_}) {
+    for (const auto& [first, work] : *works) {
+      if (!work.attempt.only_helps() && work.attempt.report().computed > 0)
+        end = std::max(end, work.attempt.dealt().end);
+    }
+  }
+  return end;
+}
+
 bool Keeper::is_full() const {
   std::uint64_t bytes = 0;
   for (const auto& [first, work] : open_) bytes += work.attempt.held_bytes();

@@ -23,6 +23,7 @@ class Keeper {
   void tick();
 
   bool is_idle() const { return open_.empty(); }
+  std::int64_t end_of_computed() const;  // of the last segment of which it has computed a window
   void add_to(Heartbeat& heartbeat) const;
   void list_blobs(std::vector<Hash>& blobs) const;
   void for_each_transfer(const std::function<void(Transfer&)>& visit) {

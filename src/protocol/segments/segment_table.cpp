@@ -106,6 +106,21 @@ void SegmentTable::absorb(const ClusterSnapshot& cluster) {
   }
 }
 
+// Only a current heartbeat has been absorbed, and so shows what had been begun at the notice.
+void SegmentTable::withdraw_from_leavers(const ClusterSnapshot& cluster) {
+  std::set<MachineId> leaving;
+  for (const auto& [machine, heartbeat] : cluster.heartbeats) {
+    if (heartbeat.leaving) leaving.insert(machine);
+  }
+  if (leaving.empty()) return;
+  for (auto at = segments_.lower_bound(frontier_); at != segments_.end(); ++at) {
+    std::erase_if(at->second.attempts, [&](const Attempt& one) {
+      return one.report.stage == AttemptReport::Stage::queued && one.team.empty() &&
+             leaving.contains(one.machine);
+    });
+  }
+}
+
 void SegmentTable::add_segment(std::int64_t end) {
   BW_REQUIRE(end > this->end());
   segments_.emplace_hint(segments_.end(), this->end(), Segment{end, segments_made_++});

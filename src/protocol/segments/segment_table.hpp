@@ -38,6 +38,8 @@ class SegmentTable {
   // Makes the table from what the nodes have, which an earlier coordinator may have dealt.
   void adopt(const ClusterSnapshot& cluster);
   void absorb(const ClusterSnapshot& cluster);  // the reports in its heartbeats
+  // Takes back the attempts that machines which are leaving have not begun.
+  void withdraw_from_leavers(const ClusterSnapshot& cluster);
 
   void add_segment(std::int64_t end);
   void add_attempt(std::int64_t first, MachineId machine, std::vector<WorkerId> team,

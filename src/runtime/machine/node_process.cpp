@@ -42,6 +42,7 @@ class NodeProcess final : public NodeHost {
   NodeProcess(const JobSetup& job, const MachineSetup& machine, int event_socket, Fd listening)
       : event_socket_(event_socket),
         has_own_launcher_(machine.has_own_launcher),
+        grace_(job.settings.timeouts.grace),
         memory_(*machine.memory),
         self_{machine.name,
               machine.has_own_launcher ? job.instance : NodeInstanceId(random_number()),
@@ -217,14 +218,20 @@ class NodeProcess final : public NodeHost {
   void handle_stop_request() {
     if (asked_to_stop == 0) return;
     if (!leave_at_) {
-      leave_at_ = Clock::now() + Timeouts::grace_to_save;
-      node_.save_soon();
+      leave_at_ = Clock::now() + grace_;
+      node_.on_notice();
     }
-    if (Clock::now() > *leave_at_) _exit(1);
+    const Record& record = node_.record();
+    const bool has_left = record.view && record.view->has_left(self_.instance);
+    if (Clock::now() > *leave_at_) _exit(has_left ? 0 : 1);
+    // A local machine has no launcher of its own to end it. It first passes the record on.
+    if (!has_own_launcher_ && (has_left || record.may_stop.contains(self_.instance)))
+      leave_at_ = std::min(*leave_at_, Clock::now() + Timeouts::status_interval);
   }
 
   int event_socket_;
   bool has_own_launcher_;
+  Duration grace_;
   const MachineMemory& memory_;
   std::uint64_t passed_on_ = 0;  // the version of the last record that the launcher was sent
   bool has_told_of_end_ = false;

@@ -63,6 +63,10 @@ void NodeProcess::save_soon() {
   run([this] { node_->save_soon(); });
 }
 
+void NodeProcess::on_notice() {
+  run([this] { node_->on_notice(); });
+}
+
 Time NodeProcess::now() { return machine.clock(); }
 std::uint64_t NodeProcess::random() { return world_.random.next(); }
 Congestion NodeProcess::take_measured_congestion() {

@@ -21,6 +21,7 @@ class NodeProcess final : public Process, private NodeHost {
   const Record& record() const { return node_->record(); }
   void kill();  // its workers too
   void save_soon();
+  void on_notice();
 
   bool has_ended() const { return ended_; }
   bool is_writing() const { return writer_.is_behind(); }

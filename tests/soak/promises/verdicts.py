@@ -27,6 +27,8 @@ TRIED_BY = {
     "fault: split": [39],
     "fault: cut_large_packets": [40],
     "fault: cut_udp": [43],
+    "fault: notice_to_several": [60],
+    "fault: notice_cut_short": [60],
     "fault: sigterm_everything": [60, 61],
     "fault: cut_from_ledger": [64, 69],
     "fault: kill_own_etcd_member": [67],

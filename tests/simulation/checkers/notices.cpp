@@ -1,0 +1,104 @@
+// A machine leaves only once others have all that it held. And notices alone cost nothing: each
+// machine is let go within its grace, and no finished work is done again or left out of the last
+// commit.
+
+#include "checkers/checker.hpp"
+
+namespace bw::sim {
+namespace {
+
+class Notices : public Checker {
+ public:
+  explicit Notices(const Truth& truth) : Checker(truth, "notices") {}
+
+ private:
+  void on_note(const NodeProcess& node, Event event, const std::string& /*detail*/) override {
+    if (event != Event::notice) return;
+    if (noticed_.empty()) finished_at_first_notice_ = finished_;
+    noticed_.insert(node.info.instance);
+    if (finished_on_.contains(&node.machine)) to_keep_.merge(finished_on_.at(&node.machine));
+  }
+
+  void on_status(const CoordinatorStatus& status) override {
+    finished_ = std::max(finished_, status.round);
+    expect(status.missing.empty() || !is_undisturbed(), "notices have paused the job");
+  }
+
+  void on_call(const WorkerProcess& worker, const Call& call) override {
+    if (!truth_.job.plan.slide) return;
+    const std::int64_t window = call.block.window();
+    if (call.kind == Call::Kind::conclude && call.state == nullptr) {
+      finished_on_[&worker.machine].insert(window);
+      finished_ = std::max(finished_, round_of_window(window));
+    }
+    const EventCounts& events = world_.events();
+    expect(call.kind != Call::Kind::load || !to_keep_.contains(window) || !is_undisturbed() ||
+               events.contains("duplicate") || events.contains("edge-differs"),
+           "window {} was finished before its machine's notice, and is computed again", window);
+  }
+
+  void on_event(std::string_view event, Machine* machine) override {
+    if (event == "gone:too-soon")
+      expect(!is_undisturbed(), "{} was not let go within its grace", machine->name);
+  }
+
+  void on_record(const Record* before, const Record& after) override {
+    if (before == nullptr || noticed_.empty()) return;
+    for (MachineId id; id.value < before->view->members.size(); id = id + 1) {
+      if (after.view->member(id).has_left && !before->view->member(id).has_left) left(id, after);
+    }
+    if (!is_undisturbed()) return;
+    expect(after.counters.recoveries == 0, "a notice has cost a recovery");
+    if (after.may_stop.empty()) return;
+    has_stopped_ = true;
+    const Round saved = after.commit ? after.commit->round : Round();
+    expect(saved >= finished_at_first_notice_ || after.view->count_alive() < 2,
+           "all stop with round {} saved, though round {} was finished before their notices",
+           saved.value, finished_at_first_notice_.value);
+  }
+
+  void left(MachineId id, const Record& record) const {
+    const View& view = *record.view;
+    const NodeInfo& node = view.member(id).node;
+    expect(noticed_.contains(node.instance), "{} leaves without a notice", node.name);
+    expect(view.coordinator.instance != node.instance, "{} leaves as the coordinator", node.name);
+    if (!record.commit) return;
+    const auto staying = std::ranges::count_if(view.members, [&](const Member& one) {
+      return one.alive && !noticed_.contains(one.node.instance);
+    });
+    for (const Shard& shard : truth_.shards_of(*record.commit)) {
+      if (std::ranges::count(shard.holders, id) == 0) continue;
+      const auto copies = std::ranges::count_if(shard.holders, [&](MachineId holder) {
+        const Disk& disk = world_.machine_named(view.member(holder).node.name).disk;
+        const auto kept = [&](Hash blob) { return disk.kept(blob, Time()); };
+        return view.member(holder).alive && std::ranges::all_of(truth_.blobs_of(shard), kept);
+      });
+      expect(copies >= (is_undisturbed() && staying > 1 ? 2 : 1),
+             "{} leaves, and blocks {} have {} other replicas", node.name, describe(shard.blocks),
+             copies);
+    }
+  }
+
+  // A callback that lingers may outlast the grace.
+  bool is_undisturbed() const {
+    const auto is_notice = [](const std::string& kind) { return kind.starts_with("notice"); };
+    const Scenario& scenario = truth_.scenario;
+    return !noticed_.empty() && !has_stopped_ && scenario.job.flaw == Flaw::none &&
+           !scenario.job.lingers && std::ranges::all_of(truth_.faults.struck(), is_notice);
+  }
+
+  std::set<NodeInstanceId> noticed_;
+  std::map<const Machine*, std::set<std::int64_t>> finished_on_;  // windows
+  std::set<std::int64_t> to_keep_;
+  Round finished_;
+  Round finished_at_first_notice_;
+  bool has_stopped_ = false;
+};
+
+}  // namespace
+
+std::unique_ptr<Checker> check_notices(const Truth& truth) {
+  return std::make_unique<Notices>(truth);
+}
+
+}  // namespace bw::sim
