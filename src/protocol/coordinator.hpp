@@ -8,6 +8,7 @@
 #include "protocol/coordinator/reply_sender.hpp"
 #include "protocol/coordinator/result_collector.hpp"
 #include "protocol/coordinator/schedule_chooser.hpp"
+#include "protocol/coordinator/speed_judge.hpp"
 #include "protocol/coordinator/status_publisher.hpp"
 #include "protocol/ledger_view.hpp"
 #include "protocol/segments/dealer.hpp"
@@ -59,6 +60,8 @@ class Coordinator {
   FailureDetector failure_detector_;
   LinkMonitor links_;
   Standings standings_;
+  SpeedJudge link_speeds_{context_, standings_, &SpeedReports::link};
+  SpeedJudge disk_speeds_{context_, standings_, &SpeedReports::disk};
   HealthMonitor health_;
   MembershipPolicy membership_;
   RecoveryPlanner recovery_;

@@ -25,6 +25,7 @@ std::string_view name_of(Event event) {
     case Event::handover: return "handover";
     case Event::may_stop: return "may-stop";
     case Event::quarantine: return "quarantine";
+    case Event::slow_io: return "slow-io";
     case Event::release: return "release";
     case Event::duplicate: return "duplicate";
     case Event::node_started: return "node-started";

@@ -29,6 +29,7 @@ enum class Event : std::uint8_t {
   handover,     // The coordinator passes its role to another machine.
   may_stop,     // The job does not go on, and those that leave have saved all that they can.
   quarantine,
+  slow_io,    // A machine's link or disk is far slower than the others'.
   release,    // A quarantine ends.
   duplicate,  // Idle machines make another attempt at a segment.
 

@@ -36,6 +36,7 @@ constexpr Duration first_quarantine(Kind kind) {
     case Kind::out_of_memory:
       return unit;
     case Kind::starved:
+    case Kind::slow_io:
       return 6 * unit;
     case Kind::hung:
       return 10 * Timeouts::min_hang;

@@ -43,6 +43,7 @@ struct Incident {
     cut_off,     // it could not reach another machine
     store_full,  // its disk refused writes
     starved,     // other programs took most of its processors
+    slow_io,     // its link or its disk is far slower than those of the others
   };
 
   Kind kind = Kind::lost;

@@ -8,6 +8,7 @@
 #include "protocol/node/piece_list.hpp"
 #include "protocol/node/restorer.hpp"
 #include "protocol/node/saver.hpp"
+#include "protocol/node/speed_checks.hpp"
 #include "protocol/node/worker_watch.hpp"
 #include "protocol/relay.hpp"
 #include "protocol/segments/keeper.hpp"
@@ -64,6 +65,7 @@ class Node {
   LeaderElection election_;
   ReplicaManager replica_manager_;
   PieceList pieces_{context_, replica_manager_};
+  SpeedChecks speeds_{context_, ledger_, replica_manager_};
   Saver saver_;
   Restorer restorer_;
   OutputReplicas output_{context_, replica_manager_, [this] { send_heartbeat(); }};

@@ -227,6 +227,12 @@ struct Timeouts {
   // An uneven load counts only once it has lasted this long, since first iterations are slowed by
   // page faults.
   static constexpr Duration imbalance_lasts = 2s;
+  // A machine times its link or its disk once that has been busy for this long without a break.
+  static constexpr Duration link_busy = 200ms;
+  static constexpr Duration disk_busy = 1s;
+  // One probe of either is given up after the first of these, and a trial after the second.
+  static constexpr Duration speed_probe = 2s;
+  static constexpr Duration speed_trial = 10s;
 
   // ---- Memory
 

@@ -100,7 +100,7 @@ ssize_t Channel::read_once() {
     parser_.filled(in_place, deliver);
     parser_.feed(buffer.first(count - in_place), deliver);
   }
-  if (is_part && handlers_.on_part) handlers_.on_part();
+  if (is_part && handlers_.on_part) handlers_.on_part(count);
   return count;
 }
 

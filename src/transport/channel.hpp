@@ -17,7 +17,7 @@ class Channel : public std::enable_shared_from_this<Channel> {
     // It may throw Malformed, which ends the stream. It is null for a channel that only sends.
     FrameParser::OnBody on_body;
     std::function<void(std::string_view why)> on_end;
-    std::function<void()> on_part{};  // Bytes have come, but have completed no frame.
+    std::function<void(std::size_t)> on_part{};  // Bytes have come, but have completed no frame.
   };
 
   // The most that is read or written before timers and other sockets get their turn. Without this

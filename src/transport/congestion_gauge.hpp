@@ -15,8 +15,8 @@ class CongestionGauge {
   void measure_backlog() { backed_up_here_ = true; }
   Congestion take_measured() { return {rtt_here_ms_.exchange(0), backed_up_here_.exchange(false)}; }
 
-  void note_arrival() { has_arrived_ = true; }  // of part of a large message
-  bool take_arrival() { return has_arrived_.exchange(false); }
+  void note_arrival(std::uint64_t bytes) { arrived_bytes_ += bytes; }  // of part of a large message
+  std::uint64_t take_arrived_bytes() { return arrived_bytes_.exchange(0); }
 
   void allow_for(Congestion congestion);
   Congestion worst() const;
@@ -24,7 +24,7 @@ class CongestionGauge {
  private:
   std::atomic<std::uint32_t> rtt_here_ms_{};  // the worst since the node last took it
   std::atomic<bool> backed_up_here_{};
-  std::atomic<bool> has_arrived_{};
+  std::atomic<std::uint64_t> arrived_bytes_{};
   std::atomic<std::uint32_t> rtt_anywhere_ms_{};
   std::atomic<bool> backed_up_anywhere_{};
 };

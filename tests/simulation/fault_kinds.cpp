@@ -240,6 +240,8 @@ Action connection_reset(World& world, Machine& victim) {
 
 Action datagram_filter(World& /*world*/, Machine& victim) { return raise(victim.blocks_datagrams); }
 
+Action slow_link(World& /*world*/, Machine& victim) { return raise(victim.slow_link); }
+
 Action congestion(World& world, Machine& /*victim*/) { return raise(world.network.congested); }
 
 // The queue at its link fills at once, or as senders speed up.
@@ -318,6 +320,7 @@ constexpr std::array fault_kinds{
     FaultKind{"connection-reset", 3, false, connection_reset},
     FaultKind{"datagram-filter", 0, true, datagram_filter},
     FaultKind{"congestion", 2, false, congestion},
+    FaultKind{"slow-link", 0, true, slow_link},
     FaultKind{"congested-link", 0, false, congested_link},
     FaultKind{"ledger-partition", 1, true, ledger_partition},
     FaultKind{"ledger-down", 1, false, ledger_down},

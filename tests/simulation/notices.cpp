@@ -73,6 +73,9 @@ Scenario draw_with_notices(std::uint64_t seed) {
   FaultPlan& faults = scenario.faults;
   const bool is_alone = random.one_in(2);
   if (is_alone) faults.clear();
+  if (!is_alone && random.one_in(4))
+    faults.insert(faults.begin(),
+                  {.kind = "slow-link", .aim = random.pick({Aim::anyone, Aim::coordinator})});
   for (int bursts = random.pick({1, 1, 2, 3}); bursts > 0; --bursts) {
     Fault notice{.kind = random.one_in(6) ? "notice-to-all" : "notice"};
     notice.wait = random.between(0s, scenario.job_time / 2);

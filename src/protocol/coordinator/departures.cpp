@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "protocol/coordinator/handover.hpp"
+
 namespace bw {
 namespace {
 
@@ -76,18 +78,10 @@ void Departures::release(EpochChange& change, bool is_saving) const {
   }
 }
 
-// The successor is the one that an election would prefer, since that may have been kept free.
 std::optional<Record> Departures::hand_over_role() const {
   if (std::ranges::none_of(ready_, [&](MachineId one) { return is_coordinator(one); }))
     return std::nullopt;
-  const auto drawbacks = [&](MachineId machine) {
-    const PeerState& peer = *cluster_.replicas.peer(machine);
-    return std::tuple(cluster_.seems_dead(peer),
-                      cluster_.record.health.of(peer.node.name).is_flapping(),
-                      !std::ranges::binary_search(cluster_.replicas.preferred(), machine));
-  };
-  return with_coordinator(cluster_, std::ranges::min(cluster_.replicas.staying(), {}, drawbacks),
-                          "this machine is leaving");
+  return hand_over(cluster_, "this machine is leaving");
 }
 
 std::optional<Record> Departures::let_stop() const {
@@ -105,18 +99,6 @@ std::optional<Record> Departures::let_stop() const {
   cluster_.note_if_recorded(Event::may_stop, fmt::format("{} machines", nodes.size()));
   Record next = cluster_.record;
   next.may_stop = std::move(nodes);
-  return next;
-}
-
-Record with_coordinator(const ClusterSnapshot& cluster, MachineId successor, std::string_view why) {
-  View view = cluster.view;
-  view.epoch = view.epoch + 1;
-  view.coordinator = cluster.replicas.peer(successor)->node;
-  cluster.note_if_recorded(Event::handover, fmt::format("to {}: {}", view.coordinator.name, why));
-  Record next = cluster.record;
-  next.generation = next.generation + 1;
-  next.outsiders.clear();
-  next.view = std::make_shared<View>(std::move(view));
   return next;
 }
 

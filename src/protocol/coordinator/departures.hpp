@@ -39,7 +39,4 @@ class Departures {
   bool is_copying_ = false;         // some hold replicas that too few of the others have yet
 };
 
-// The record that makes another member the coordinator.
-Record with_coordinator(const ClusterSnapshot& cluster, MachineId successor, std::string_view why);
-
 }  // namespace bw

@@ -16,11 +16,29 @@ bool is_placed_anew(const ClusterSnapshot& cluster) {
          cluster.view.count_alive() > 1;
 }
 
+// All blocks wait while some move, so large ones are not pulled through a slow link or disk.
+std::vector<bool> machines_to_empty(const ClusterSnapshot& cluster) {
+  constexpr std::uint64_t max_bytes_to_move_slowly = 16 << 20;
+  std::vector<bool> chosen(cluster.view.members.size());
+  for (const auto& [machine, heartbeat] : cluster.heartbeats) {
+    const bool is_light =
+        cluster.plan.has_windows() || heartbeat.progress.state_bytes <= max_bytes_to_move_slowly;
+    chosen[machine.value] =
+        (heartbeat.leaving && cluster.goes_on) ||
+        (is_light && cluster.standings.has_slow_io(heartbeat.node.name, cluster.now));
+  }
+  for (const Capacity one : capacities(cluster, cluster.view, cluster.record.health, {}))
+    chosen[one.machine.value] = false;  // No other is better.
+  return chosen;
+}
+
 BlockRanges blocks_to_hand_over(const ClusterSnapshot& cluster) {
-  if (!cluster.goes_on || !cluster.is_any_leaving) return {};
+  if (!cluster.is_any_leaving && cluster.standings.count(Incident::Kind::slow_io, cluster.now) == 0)
+    return {};
+  const std::vector<bool> chosen = machines_to_empty(cluster);
   std::vector<BlockRange> blocks;
   for (const Placement::Range& range : cluster.view.placement.ranges) {
-    if (cluster.is_leaving(range.worker.machine)) blocks.push_back(range.blocks);
+    if (chosen[range.worker.machine.value]) blocks.push_back(range.blocks);
   }
   return normalized(std::move(blocks));
 }
@@ -135,7 +153,8 @@ void MovePlanner::hand_over(const ClusterSnapshot& cluster, const BlockRanges& b
   moved.placement = reassign(moved.placement, blocks, cluster.plan.hints,
                              capacities(cluster, moved, next.health, burdens_), moved.epoch);
   cluster.note_if_recorded(
-      Event::move, fmt::format("{} blocks, from machines that are leaving", count_blocks(blocks)));
+      Event::move,
+      fmt::format("{} blocks, from machines that leave or are slow", count_blocks(blocks)));
   next.counters.blocks_moved += count_blocks(blocks);
   next.view = std::make_shared<View>(std::move(moved));
 }

@@ -40,6 +40,7 @@ void ReplySender::send_to(const ClusterSnapshot& cluster, const Contents& conten
                        .checkpoint = contents.checkpoint,
                        .ledger_unreachable = contents.ledger_unreachable,
                        .congestion = context_.congestion_anywhere,
+                       .trials = contents.trials,
                        .is_paused = contents.is_paused,
                        .slowest = contents.slowest,
                        .is_unheard = is_member && peer.silent_at,
@@ -51,7 +52,8 @@ void ReplySender::send_to(const ClusterSnapshot& cluster, const Contents& conten
     if (contents.dealer != nullptr) reply.deal = contents.dealer->deal_of(*peer.machine);
   }
   const auto gist = [](const HeartbeatReply& one) {
-    return std::tie(one.version, one.checkpoint, one.replicate_requests, one.output, one.deal);
+    return std::tie(one.version, one.checkpoint, one.replicate_requests, one.output, one.trials,
+                    one.deal);
   };
   // Replies that only repeat themselves fall due together, so that they share their batches.
   const Duration interval = context_.timeouts().heartbeat();

@@ -21,6 +21,7 @@ class ReplySender {
     bool is_paused = false;
     Round slowest{};
     const Dealer* dealer = nullptr;
+    SpeedTrials trials{};
   };
 
   explicit ReplySender(NodeContext& context) : context_(context) {}

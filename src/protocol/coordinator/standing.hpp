@@ -3,7 +3,7 @@
 // The one answer to "what may this machine be given?". The detectors only report incidents, and
 // MachineHistory::add turns each into a quarantine.
 //
-// Most incidents are in the record. A broken link, a full store and starvation are not: they may be
+// Most incidents are in the record. A broken link, a full store and slowness are not: they may be
 // true of only one side of a partition, or only for a moment, so a new coordinator begins afresh.
 
 #include "protocol/health.hpp"
@@ -29,6 +29,7 @@ class Standings {
  public:
   // `health` is the record's, or the one that is about to replace it.
   Standing of(const std::string& machine, const Health& health, Time now) const;
+  bool has_slow_io(const std::string& machine, Time now) const;  // and gets no work for that
 
   // Counts an incident of a kind that the record does not hold.
   void add(const Incident& incident, Time now);

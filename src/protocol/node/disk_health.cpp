@@ -32,7 +32,7 @@ void DiskHealth::on_read_failed() {
 }
 
 // The contents are random, since the store would not write a blob that it already has.
-Bytes DiskHealth::make_probe() {
+Bytes DiskHealth::make_probe() const {
   return to_bytes(std::vector(probe_bytes / 8, context_.host.random()));
 }
 

@@ -27,12 +27,13 @@ class DiskHealth {
   // the store compares this count before trusting a later sync to have made it durable.
   std::uint64_t failed_syncs() const { return failed_syncs_; }
 
+  Bytes make_probe() const;
+
  private:
   enum class State : std::uint8_t { writable, failed, probing };
 
   void schedule_probe();
   void probe(std::function<void(bool passed)> done);
-  Bytes make_probe();
 
   NodeContext& context_;
   Store& store_;

@@ -12,7 +12,8 @@ class WatchedStore final : public Store {
   explicit WatchedStore(NodeContext& context) : context_(context) {}
 
   void put(Blob blob, std::function<void(bool)> done) override {
-    context_.host.store().put(std::move(blob), watch(std::move(done)));
+    const std::uint64_t bytes = blob.bytes.size();
+    context_.host.store().put(std::move(blob), watch(std::move(done), bytes));
   }
   void get(Hash hash, std::function<void(std::optional<Blob>)> done) override {
     context_.host.store().get(hash, watch(std::move(done)));
@@ -38,12 +39,18 @@ class WatchedStore final : public Store {
   }
 
   bool stalled() const { return stalled_; }
+  bool is_busy() const { return unanswered_ > 0; }
+  std::uint64_t take_moved_bytes() { return std::exchange(moved_bytes_, 0); }
 
  private:
   template <class Answer>
-  std::function<void(Answer)> watch(std::function<void(Answer)> done) {
+  std::function<void(Answer)> watch(std::function<void(Answer)> done, std::uint64_t bytes = 0) {
     if (unanswered_++ == 0) heard_at_ = context_.now;
-    return [this, done = std::move(done)](Answer answer) {
+    return [this, bytes, done = std::move(done)](Answer answer) {
+      moved_bytes_ += bytes;
+      if constexpr (std::is_same_v<Answer, std::optional<Blob>>) {
+        if (answer) moved_bytes_ += answer->bytes.size();
+      }
       --unanswered_;
       heard_at_ = context_.now;
       // A disk that answers after all was only slow or busy, and is given longer next time.
@@ -54,6 +61,7 @@ class WatchedStore final : public Store {
 
   NodeContext& context_;
   std::size_t unanswered_ = 0;
+  std::uint64_t moved_bytes_ = 0;
   Time heard_at_{};
   Duration timeout_ = context_.timeouts().disk;
   bool stalled_ = false;

@@ -91,7 +91,7 @@ class NodeProcess final : public NodeHost {
     probes_.send(tcp_endpoint(node.host, node.port), probe);
   }
   void set_idle(bool is_idle) override { probes_.set_idle(is_idle); }
-  bool take_arrival() override { return gauge_[0].take_arrival(); }
+  std::uint64_t take_arrived_bytes() override { return gauge_[0].take_arrived_bytes(); }
   Congestion take_measured_congestion() override { return gauge_[0].take_measured(); }
   void allow_for(Congestion congestion) override { gauge_[0].allow_for(congestion); }
   WorkerGroup start_workers(IncarnationId incarnation) override {

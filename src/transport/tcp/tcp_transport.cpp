@@ -79,8 +79,10 @@ void TcpTransport::on_open(Socket socket, TlsSession tls) {
   if (incoming.channel) incoming.channel->close();
   incoming = {caller.attempt, std::make_shared<Channel>(io_)};
   const auto on_end = [this, stream = caller.stream](std::string_view) { incoming_.erase(stream); };
-  incoming.channel->open(std::move(socket), {on_body_, on_end, [this] { gauge_.note_arrival(); }},
-                         std::move(tls));
+  incoming.channel->open(
+      std::move(socket),
+      {on_body_, on_end, [this](std::size_t bytes) { gauge_.note_arrival(bytes); }},
+      std::move(tls));
 }
 
 }  // namespace bw

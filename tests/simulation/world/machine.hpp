@@ -27,6 +27,7 @@ class Machine {
   int partition_from_ledger = 0;
   int cannot_write_ledger = 0;  // except for the status
   int blocks_datagrams = 0;
+  int slow_link = 0;  // a trickle of bytes always arrives, and no large pong gets through in time
   bool is_given_word = false;  // its next node is started with --unchanged
   std::uint32_t slowness = 1;  // it is overloaded: callbacks take this many times as long
   Defect defect = Defect::none;

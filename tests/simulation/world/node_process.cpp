@@ -98,6 +98,9 @@ Connection& NodeProcess::connection_to(const Address& node, Lane lane) {
 }
 
 void NodeProcess::send(const Address& node, Lane lane, NodeMessage message) {
+  const auto* pong = std::get_if<Pong>(&message);
+  if (pong != nullptr && !pong->padding.empty() && world_.machine_named(node.host).slow_link > 0)
+    return;
   const std::size_t bytes = put_on_wire(world_.hardware, message);
   connection_to(node, lane)
       .send(bytes, [this, for_writer = Writer::is_writers(node),

@@ -1,0 +1,15 @@
+#pragma once
+
+// A coordinator that names its own successor, so that no election is needed.
+
+#include "protocol/coordinator/cluster_snapshot.hpp"
+
+namespace bw {
+
+// The record that makes a machine that stays the coordinator. There must be one.
+Record hand_over(const ClusterSnapshot& cluster, std::string_view why);
+
+// The same, if this machine's link or disk is slow, and another machine is sound.
+std::optional<Record> hand_over_if_slow(const ClusterSnapshot& cluster);
+
+}  // namespace bw
