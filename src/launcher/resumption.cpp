@@ -234,7 +234,7 @@ void turn_to_second_plan(PreparedJob& job, bool is_touched) {
     record.has_second_plan = true;
     // The second plan may have other blocks.
     record.schedules = window_schedules(job.setup.plan, job.setup.settings.schedule);
-    record.commit = nullptr;
+    record.commit = record.lasting = nullptr;
     View view = *record.view;
     view.placement = {};
     view.members_before_wait.reset();

@@ -183,6 +183,7 @@ Record RecoveryPlanner::begin_epoch(const ClusterSnapshot& cluster, EpochChange 
   next.generation = next.generation + 1;
   if (change.kind == Kind::rollback) next.launch = launch_for(cluster.record, view);
   next.commit = next.start_over ? nullptr : replicas.with_holders(next.commit);
+  if (!next.commit) next.lasting = nullptr;
   next.start_over = StartOver::not_asked;
   next.outsiders.clear();
   next.replayed = change.kind != Kind::rollback && (next.replayed || !lost.empty());
