@@ -59,6 +59,12 @@ void set_recovery(RunOptions& options, Text text) {
   options.recovery = text == "replay" ? Recovery::replay : Recovery::rollback;
 }
 
+void set_on_loss(RunOptions& options, Text text) {
+  if (text != "redo" && text != "wait")
+    throw BadInput(fmt::format("--on-loss must be redo or wait, not '{}'", text));
+  options.on_loss = text == "redo" ? OnLoss::redo : OnLoss::wait;
+}
+
 void set_failure_timeout(RunOptions& options, Text text) {
   const auto [end, error] =
       std::from_chars(text.data(), text.data() + text.size(), options.failure_timeout_seconds);
@@ -163,6 +169,9 @@ class Parser {
     add("--commit", "auto|every|N", "take a checkpoint every N rounds (auto)", set_commit);
     add("--recovery", "replay|rollback", "run only the lost blocks again, or all of them (replay)",
         set_recovery);
+    add("--on-loss", "redo|wait",
+        "compute blocks with no live copy again after 20 s or more, or wait for one (redo)",
+        set_on_loss);
     add("--failure-timeout", "SECONDS", "how long a machine may go unheard (1.5)",
         set_failure_timeout);
     add_number("--replay-log", "MB",

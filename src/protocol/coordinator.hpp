@@ -31,6 +31,7 @@ class Coordinator {
 
  private:
   void decide();
+  void observe_losses(const ClusterSnapshot& cluster);
   void deal(const ClusterSnapshot& cluster);
   std::optional<Record> next_record(const ClusterSnapshot& cluster);
   std::optional<Record> commit(const ClusterSnapshot& cluster);
@@ -54,6 +55,7 @@ class Coordinator {
   Standings standings_;
   HealthMonitor health_;
   MembershipPolicy membership_;
+  LossPolicy losses_;
   RecoveryPlanner recovery_;
   ReplicaPlanner replicas_;
   OutputDriver output_;

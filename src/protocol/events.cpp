@@ -14,6 +14,8 @@ std::string_view name_of(Event event) {
     case Event::move_by_replay: return "move-by-replay";
     case Event::pause: return "pause";
     case Event::unpause: return "unpause";
+    case Event::redo: return "redo";
+    case Event::reinstate: return "reinstate";
     case Event::no_room: return "no-room";
     case Event::checkpoint: return "checkpoint";
     case Event::checkpoint_dropped: return "checkpoint-dropped";
@@ -29,6 +31,7 @@ std::string_view name_of(Event event) {
     case Event::takeover: return "takeover";
     case Event::takeover_with_votes: return "takeover-with-votes";
     case Event::outsider: return "outsider";
+    case Event::holder_sign: return "holder-sign";
     case Event::rejoin: return "rejoin";
     case Event::worker_ended: return "worker-ended";
     case Event::worker_stopped: return "worker-stopped";

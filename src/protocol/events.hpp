@@ -18,6 +18,8 @@ enum class Event : std::uint8_t {
   move_by_replay,  // A slow machine is evicted, and its blocks are replayed.
   pause,           // Some blocks have no live replica.
   unpause,
+  redo,  // The job gives up on those blocks, and goes back to an earlier commit or to its input.
+  reinstate,   // Their holders have returned, and the job takes up the commit that it had given up.
   no_room,     // The job pauses because no store takes its result.
   checkpoint,  // The round of a checkpoint is announced.
   checkpoint_dropped,
@@ -35,6 +37,7 @@ enum class Event : std::uint8_t {
   takeover,  // This node becomes the coordinator.
   takeover_with_votes,
   outsider,        // This node cannot reach the coordinator, and adds its address to the record.
+  holder_sign,     // This node holds what the job is paused for, and says so in the record.
   rejoin,          // This machine was evicted, and starts new workers.
   worker_ended,    // A worker process has died or stopped.
   worker_stopped,  // A worker no longer runs at all, as after SIGSTOP.

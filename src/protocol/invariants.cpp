@@ -9,7 +9,16 @@
 namespace bw {
 namespace {
 
+bool is_new_lineage(const Record& before, const Record& next) {
+  return next.lineage.number != before.lineage.number;
+}
+
+bool is_same(const std::shared_ptr<const Commit>& one, const std::shared_ptr<const Commit>& other) {
+  return one && other && one->generation == other->generation;
+}
+
 bool is_new_commit(const Record& before, const Record& next) {
+  if (is_new_lineage(before, next)) return false;
   return next.commit && (!before.commit || before.commit->generation != next.commit->generation);
 }
 
@@ -18,8 +27,20 @@ std::size_t count_holders(const Shard& shard) {
 }
 
 bool committed_round_never_falls(const Record& before, const Record& next) {
-  if (!before.commit || before.start_over) return true;
+  if (!before.commit || is_new_lineage(before, next)) return true;
   return next.commit && next.commit->round >= before.commit->round;
+}
+
+// No block keeps what it has computed in the old lineage.
+bool begins_lineage_from_one_commit(const Record& before, const Record& next) {
+  return next.view != before.view && next.view->rolled_back == next.view->epoch &&
+         (!next.commit || is_same(next.commit, before.lasting) ||
+          is_same(next.commit, before.set_aside));
+}
+
+bool sets_aside_only_what_is_ahead(const Record& before, const Record& next) {
+  return !next.set_aside || ((next.launch == before.launch) &&
+                             (!next.commit || next.commit->round < next.set_aside->round));
 }
 
 // The plan state counts as one more block.
@@ -118,6 +139,8 @@ void require_valid_successor(const Record& before, const Record& next, std::uint
   if (!before.view) return;
   BW_REQUIRE(!before.outcome && next.run == before.run);
   BW_REQUIRE(committed_round_never_falls(before, next));
+  if (is_new_lineage(before, next)) BW_REQUIRE(begins_lineage_from_one_commit(before, next));
+  BW_REQUIRE(sets_aside_only_what_is_ahead(before, next));
   BW_REQUIRE(counters_rise_with_each_change(before, next));
   BW_REQUIRE(keeps_every_schedule(before, next));
   BW_REQUIRE(keeps_no_work_of_another_launch(before, next));

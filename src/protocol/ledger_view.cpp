@@ -136,6 +136,8 @@ void LedgerView::on_status(const Bytes& bytes, Time asked_at) {
       coordinator_status = from_bytes<CoordinatorStatus>(bytes);
       checkpoint_history_ = coordinator_status.checkpoints;
       silent_machines_ = coordinator_status.silent;
+      last_written_at_ = coordinator_status.written_at;
+      if (!first_written_at_) first_written_at_ = last_written_at_;
     }
   } catch (const Malformed&) {
     context_.host.note(Event::status_malformed, "the coordinator's status cannot be read");
@@ -147,6 +149,12 @@ void LedgerView::on_status(const Bytes& bytes, Time asked_at) {
   if (beats) status_ = std::move(coordinator_status);
   if ((beats && !status_.cannot_write) || !status_seen_at_) status_seen_at_ = context_.now;
   status_stalled_for_ = asked_at - *status_seen_at_;
+}
+
+std::optional<Time> LedgerView::deserted_since() const {
+  if (first_written_at_ != last_written_at_) return std::nullopt;
+  const Duration age = context_.host.calendar_time() - last_written_at_;
+  return age > context_.now ? std::optional(context_.now - age) : std::nullopt;
 }
 
 std::shared_ptr<LedgerView::Proposal> LedgerView::find_proposal(const Bytes& record) const {
@@ -169,7 +177,8 @@ void LedgerView::propose(Record next, Notes notes) {
   require_valid_successor(record_, next, context_.block_count(), context_.plan.slide.has_value());
   write_ = Write::in_flight;
   next.version = record_.version + 1;
-  if (next.counters.commits != record_.counters.commits || next.is_done())
+  if (next.counters.commits != record_.counters.commits || next.is_done() ||
+      next.lineage.number != record_.lineage.number)
     next.lineage.add_save(context_.self.instance.value);
   const std::shared_ptr<Proposal> proposal = remember_proposal(to_bytes(next), std::move(notes));
   context_.host.ledger().compare_and_swap(

@@ -1,6 +1,7 @@
 #pragma once
 
-// Which coordinator made each of a run's saves, that is, its commits and its results.
+// Which lineage of commits a run is in, and which coordinator made each of its saves. A save is a
+// commit, a result, or the beginning of a lineage.
 //
 // A ledger that is restored from a backup begins a second history of the same run, in which every
 // count can overtake the first's. But a coordinator follows only one history. So, as with the terms
@@ -21,6 +22,9 @@ struct Lineage {
 
   std::uint64_t saves = 0;
   std::vector<Term> terms{};  // the latest, in order
+  // Within a lineage each commit goes on from the one before. A new one begins when the job gives
+  // up its commit for another, or for its input.
+  std::uint32_t number = 0;
 
   void add_save(std::uint64_t coordinator);
   // Whether this includes all of `earlier`. Of saves before its terms, it knows only the count.

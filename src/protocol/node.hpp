@@ -2,12 +2,14 @@
 
 #include "protocol/coordinator.hpp"
 #include "protocol/ledger_view.hpp"
+#include "protocol/node/holder_sign.hpp"
 #include "protocol/node/leader_election.hpp"
 #include "protocol/node/link_trackers.hpp"
 #include "protocol/node/output_replicas.hpp"
 #include "protocol/node/piece_list.hpp"
 #include "protocol/node/restorer.hpp"
 #include "protocol/node/saver.hpp"
+#include "protocol/node/set_aside_replicas.hpp"
 #include "protocol/node/worker_watch.hpp"
 #include "protocol/relay.hpp"
 #include "protocol/segments/keeper.hpp"
@@ -59,8 +61,10 @@ class Node {
   Prober prober_{context_};
   Relay relay_{context_};
   LeaderElection election_;
+  HolderSign holder_sign_{context_, ledger_};
   ReplicaManager replica_manager_;
   PieceList pieces_{context_, replica_manager_};
+  SetAsideReplicas set_aside_{context_, replica_manager_.store()};
   Saver saver_;
   Restorer restorer_;
   OutputReplicas output_{context_, replica_manager_, [this] { send_heartbeat(); }};

@@ -47,6 +47,12 @@ std::vector<const Shard*> Commit::logs() const {
   return all;
 }
 
+std::vector<const Shard*> Commit::parts() const {
+  std::vector<const Shard*> all = logs();
+  for (const Shard& shard : shards) all.push_back(&shard);
+  return all;
+}
+
 void validate(const Record& record) {
   const auto check = [](bool holds) {
     if (!holds) throw Malformed("the ledger's record contradicts itself");
@@ -71,6 +77,9 @@ void validate(const Record& record) {
   if (record.commit) std::ranges::for_each(record.commit->shards, check_shard);
   if (record.commit) check_shard(record.commit->output);
   if (record.outcome) check_shard(record.outcome->log);
+  if (record.set_aside) {
+    for (const Shard* part : record.set_aside->parts()) check_shard(*part);
+  }
   const auto check_stripes = [&](const Stripes& stripes) {
     check(!stripes.contains(main_log));
     for (const auto& [id, stripe] : stripes) check_shard(stripe);
@@ -87,6 +96,17 @@ Record decode_record(const Bytes& bytes) {
   auto record = from_bytes<Record>(bytes);
   validate(record);
   return record;
+}
+
+std::vector<const Shard*> missing_parts(const CoordinatorStatus& status, const Commit& commit) {
+  std::vector<const Shard*> parts;
+  parts.reserve(status.missing_logs.size());
+  for (const LogId log : status.missing_logs) parts.push_back(&commit.log(log));
+  if (!parts.empty()) return parts;
+  for (const Shard& shard : commit.shards) {
+    if (!intersection(shard.blocks, status.missing).empty()) parts.push_back(&shard);
+  }
+  return parts;
 }
 
 }  // namespace bw

@@ -18,6 +18,8 @@ struct Settings {
   Schedule schedule;               // for every merge; empty for auto
   std::uint32_t commit_every = 0;  // in rounds; 0 for auto
   Recovery recovery = Recovery::replay;
+  OnLoss on_loss =
+      OnLoss::wait;              // The launcher sets it from the options, whose default is to redo.
   bool has_second_plan = false;  // It is compared too, since both plans have one fingerprint.
 
   // The most memory that a worker spends on keeping envelopes for replay, and a node on keeping the

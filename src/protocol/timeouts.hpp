@@ -176,6 +176,14 @@ struct Timeouts {
   // The writer asks a stripe's other holder for a piece that has not come in this time.
   static constexpr Duration slow_piece = 250ms;
 
+  // ---- Blocks that have no live replica
+
+  // With `--on-loss redo`, a job waits for them until their holders have been silent for this long.
+  static constexpr Duration before_redo = 20s;
+  // A holder that cannot reach the coordinator says so in the record this often, unless another
+  // has.
+  static constexpr Duration holder_sign_interval = before_redo / 5;
+
   // ---- Disks
 
   // A disk that has refused a write is tried again this often.

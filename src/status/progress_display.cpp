@@ -110,6 +110,12 @@ void ProgressDisplay::announce_changes(const Status& status) {
     }
   }
   for (const std::string& line : health_news_.take(status)) announce(line);
+  if (shown_.record && status.lineage > shown_.lineage) {
+    const auto& commit = status.record->commit;
+    announce(commit ? fmt::format("the job goes on from round {}, the latest that is wholly there",
+                                  commit->round.value)
+                    : "the job has given up its commit, and loads its input again");
+  }
   if (status.counters.recoveries > shown_.counters.recoveries) {
     announce(fmt::format("recovery {}: {} blocks moved", status.counters.recoveries,
                          status.counters.blocks_moved - shown_.counters.blocks_moved));
@@ -132,8 +138,13 @@ void ProgressDisplay::announce_pause(const Status& status) {
     announce(fmt::format("  blocks {} lie in cells {} of the grid", describe({range}),
                          where(plan_.decomposition, range)));
   }
-  announce("the job goes on when a copy returns; or, to load the input again: " +
-           command_on("restart", dir_.path()));
+  const std::string otherwise =
+      status.redo_in
+          ? fmt::format("if none has in {:.0f} s, it computes them again. To do that now",
+                        status.redo_in->count())
+          : "or, to load the input again";
+  announce(fmt::format("the job goes on when a copy returns; {}: {}", otherwise,
+                       command_on("restart", dir_.path())));
 }
 
 void ProgressDisplay::advance(const Status& status, const Completion& completion) {

@@ -20,16 +20,9 @@ std::vector<std::string> holders_of_missing(const CoordinatorStatus& coordinator
                                             const Record& record) {
   if (!record.commit || coordinator_status.missing.empty()) return {};
   std::set<std::string> names;
-  const auto add = [&](const Shard& shard) {
-    for (const MachineId holder : shard.holders)
+  for (const Shard* part : missing_parts(coordinator_status, *record.commit)) {
+    for (const MachineId holder : part->holders)
       names.insert(record.view->member(holder).node.name);
-  };
-  if (!coordinator_status.missing_logs.empty()) {
-    for (const LogId log : coordinator_status.missing_logs) add(record.commit->log(log));
-  } else {
-    for (const Shard& shard : record.commit->shards) {
-      if (!intersection(shard.blocks, coordinator_status.missing).empty()) add(shard);
-    }
   }
   return {names.begin(), names.end()};
 }
@@ -81,6 +74,7 @@ void add_status(Status& status, const CoordinatorStatus& coordinator_status, con
   }
   status.awaits_word = coordinator_status.awaits_word;
   status.missing = coordinator_status.missing;
+  status.redo_in = coordinator_status.redo_in;
   status.missing_holders = holders_of_missing(coordinator_status, record);
   for (const MachineId silent : coordinator_status.silent) {
     if (silent.value < status.machines.size()) status.machines[silent.value].alive = false;
@@ -184,6 +178,7 @@ Status status_of(const LedgerReading& reading) {
   const Record& record = *reading.record;
   status.coordinator = record.view->coordinator.name;
   status.counters = record.counters;
+  status.lineage = record.lineage.number;
   status.record = record;
   status.quarantines = quarantines_of(record);
   for (const Member& member : record.view->members) {
@@ -251,6 +246,7 @@ Status look_up_status(const JobDir& dir) {
   if (!running || (!answers && !is_locked_out)) status.state = JobState::paused;
   if (!running) status.long_callbacks.clear();
   if (!running) status.waiting_for.clear();
+  if (!running) status.redo_in.reset();
   const bool pids_are_here = !job.node && running && job.host == host_name();
   for (Status::Machine& machine : status.machines) {
     if (!running || (pids_are_here && is_gone(machine.pids.front()))) machine.alive = false;
@@ -328,8 +324,10 @@ std::string as_json(const Status& status) {
       {"unsaved_seconds", std::round(status.unsaved.count() * 10) / 10},
       {"progress", status.progress},
       {"commits", status.counters.commits},
+      {"lineage", status.lineage},
       {"recoveries", status.counters.recoveries},
       {"blocks_moved", status.counters.blocks_moved}};
+  if (status.redo_in) all["redo_in_seconds"] = std::round(status.redo_in->count() * 10) / 10;
   if (!status.waiting_for.empty()) all["waiting_for"] = status.waiting_for;
   if (status.is_program_unfinished) all["program_unfinished"] = true;
   if (!status.no_room.empty()) all["reason"] = status.no_room;
@@ -369,6 +367,8 @@ std::string as_text(const Status& status) {
     line("missing", fmt::format("blocks {}, held by {}", describe(status.missing),
                                 fmt::join(status.missing_holders, ", ")));
   }
+  if (status.redo_in)
+    line("redo", fmt::format("in {:.0f} s, unless a copy returns", status.redo_in->count()));
   for (const Status::Quarantine& one : status.quarantines) line("quarantine", describe(one));
   if (!status.waiting_for.empty()) line("waiting", "for " + status.waiting_for);
   for (const LongCallback& one : status.long_callbacks) line("waiting", describe(one, status));

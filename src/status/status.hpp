@@ -34,6 +34,8 @@ struct Status {
   std::string coordinator;
   BlockRanges missing;
   std::vector<std::string> missing_holders;  // the machines that held those blocks' replicas
+  std::optional<Seconds> redo_in;            // until those blocks are computed again
+  std::uint32_t lineage = 0;                 // within which `committed_round` never falls
   std::string waiting_for;                   // if nothing advances
   std::string no_room;                       // why it is paused, unless it is for missing blocks
   bool awaits_word = false;

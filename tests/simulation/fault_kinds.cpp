@@ -76,6 +76,32 @@ Action blackout(World& world, Machine& /*victim*/) {
   };
 }
 
+Action machine_pause(World& /*world*/, Machine& victim) { return victim.pause(); }
+
+// Many machines go at once, and mostly all holders of some part of the commit are among them. Some
+// lose their disks, some only their power, and some merely stall.
+Action burst(World& world, Machine& victim) {
+  std::set<std::size_t> victims{victim.index};
+  const std::uint32_t one_in = world.random.pick({2, 4, 20});
+  for (const Machine& machine : world.machines) {
+    if (world.random.one_in(one_in)) victims.insert(machine.index);
+  }
+  const Record* record = world.ledger.record();
+  if (record != nullptr && record->commit && !world.random.one_in(8)) {
+    const std::vector<const Shard*> parts = record->commit->parts();
+    for (const MachineId holder : world.random.pick(parts)->holders)
+      victims.insert(world.machine_named(record->view->member(holder).node.name).index);
+  }
+  const std::vector ways{fail_stop, fail_silent, empty_disk, machine_pause};
+  const auto usual = world.random.pick(ways);
+  Action undo = nothing;
+  for (const std::size_t index : victims) {
+    const auto way = world.random.one_in(4) ? world.random.pick(ways) : usual;
+    undo = both(undo, way(world, world.machines[index]));
+  }
+  return undo;
+}
+
 Action worker_crash(World& world, Machine& victim) {
   if (WorkerProcess* worker = any_worker(world, victim)) worker->crash();
   return nothing;
@@ -127,8 +153,6 @@ Action slow_processor(World& /*world*/, Machine& victim) {
 }
 
 // ---- Pauses and clocks
-
-Action machine_pause(World& /*world*/, Machine& victim) { return victim.pause(); }
 
 Action node_pause(World& /*world*/, Machine& victim) {
   if (!victim.up()) return nothing;
@@ -295,6 +319,7 @@ constexpr std::array fault_kinds{
     FaultKind{"fail-silent", 6, true, fail_silent},
     FaultKind{"empty-disk", 3, true, empty_disk},
     FaultKind{"corrupt-disk", 2, true, corrupt_disk},
+    FaultKind{"burst", 0, true, burst},
     FaultKind{"old-disk", 2, false, old_disk},
     FaultKind{"blackout", 2, false, blackout},
     FaultKind{"worker-crash", 3, false, worker_crash},

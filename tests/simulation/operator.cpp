@@ -66,6 +66,14 @@ void Operator::on_status(const CoordinatorStatus& coordinator_status) {
   }
 }
 
+// A job that says that it will redo is left to do so. But holders that are cut off may keep it from
+// that for as long as the partition lasts.
+bool Operator::leaves_it_to_the_job() const {
+  if (!world_.ledger.coordinator_status()->redo_in) return false;
+  return world_.network.count_partitions() == 0 ||
+         world_.now() < std::max(*calm_since(), *paused_since_) + timeout() + Timeouts::before_redo;
+}
+
 void Operator::on_event(std::string_view event, Machine* machine) {
   if (event == "fault:worker-deadlock") deadlocked_at_[machine->name] = world_.now();
 }
@@ -92,6 +100,7 @@ void Operator::on_second() {
              stand_in && world_.now() > *calm + timeout()) {
     give_word(*stand_in);
   } else if (paused_since_ && world_.now() > std::max(*calm, pause_counts_from()) + timeout()) {
+    if (leaves_it_to_the_job()) return;
     world_.tell(&Observer::on_stuck, *world_.ledger.coordinator_status());
     if (faults_.repair()) return;
     if (world_.ledger.coordinator_status()->awaits_word)

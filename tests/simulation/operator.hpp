@@ -29,6 +29,7 @@ class Operator : public Observer {
   void start_over();
   void give_word(Machine& machine);
   Time pause_counts_from() const;
+  bool leaves_it_to_the_job() const;
 
   World& world_;
   Faults& faults_;

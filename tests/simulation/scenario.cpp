@@ -159,6 +159,17 @@ Scenario with_stripes(Scenario scenario) {
   return scenario;
 }
 
+Scenario with_bursts(std::uint64_t seed) {
+  Random random(mix(seed, first_seed_with_bursts));
+  constexpr std::uint64_t with_stripes_and_sliding =
+      (first_seed_with_stripes + first_seed_with_sliding) / 2;
+  Scenario scenario = draw_scenario(
+      seed + random.pick<std::uint64_t>({0, first_seed_with_stripes, with_stripes_and_sliding,
+                                         first_seed_with_sliding, first_seed_with_launches}));
+  add_bursts(random, scenario);
+  return scenario;
+}
+
 void make_it_slide(Scenario& scenario) {
   Random random(mix(scenario.seed, 1));
   scenario.declare = random_sliding_job;
@@ -189,7 +200,31 @@ void make_it_slide(Scenario& scenario) {
 
 }  // namespace
 
+// The machines of a burst stay away, or come back before or after the job has given up on them.
+void add_bursts(Random& random, Scenario& scenario) {
+  scenario.settings.on_loss = OnLoss::redo;
+  scenario.job_time = std::max(scenario.job_time, random.pick<Duration>({2s, 6s, 15s}));
+  FaultPlan& faults = scenario.faults;
+  auto next = faults.begin() + static_cast<std::ptrdiff_t>(random.below(faults.size() + 1));
+  for (int count = random.pick({1, 1, 1, 2, 3}), made = 0; made < count; ++made) {
+    Fault burst{.kind = "burst", .wait = made == 0 ? scenario.job_time : 60s};
+    burst.trigger = made > 0 && random.one_in(3) ? "re" : "commit";
+    burst.skip = random.pick({0, 1, 2, 5});
+    burst.delay = random.between(0s, random.pick<Duration>({1ms, 300ms}));
+    if (!random.one_in(3)) burst.lasts = random.between(random.pick<Duration>({0s, 20s, 20s}), 30s);
+    next = faults.insert(next, burst) + 1;
+  }
+  // The fault that follows meets the pause, the going back, or the return to the old commit.
+  if (next == faults.end()) return;
+  next->trigger = random.pick<const char*>({"pause", "redo", "reinstate"});
+  next->skip = 0;
+  next->round.reset();
+  next->wait += 30s;
+}
+
 Scenario draw_scenario(std::uint64_t seed) {
+  if (seed >= first_seed_with_bursts && seed < first_seed_with_bursts + seeds_with_bursts)
+    return with_bursts(seed - first_seed_with_bursts);
   if (seed >= first_seed_with_launches) {
     Scenario scenario = draw_scenario(seed - first_seed_with_launches);
     scenario.hardware.draws_tickets = true;

@@ -29,6 +29,11 @@ inline constexpr std::uint64_t first_seed_with_spilling = 250'000'000;
 inline constexpr std::uint64_t first_seed_with_timeouts = 125'000'000;
 // From this seed on, within each eighth of a billion, a disk, the ledger or a firewall half works.
 inline constexpr std::uint64_t first_seed_with_a_partial_fault = 62'500'000;
+// From this seed on, many machines are lost at once, and the job has `--on-loss
+// redo`. The scenarios are those of the first seeds, and by turns have stripes, slide, or are
+// not closed.
+inline constexpr std::uint64_t first_seed_with_bursts = 40'000'000'000;
+inline constexpr std::uint64_t seeds_with_bursts = 9'000'000'000;
 // From this seed on, the first ten billion scenarios come again with an output that goes through
 // stripes, however small the job is; and then once more, with a job that also slides.
 inline constexpr std::uint64_t first_seed_with_stripes = 50'000'000'000;
@@ -41,6 +46,7 @@ inline constexpr std::uint64_t first_seed_with_launches = 90'000'000'000;
 inline constexpr std::uint64_t first_seed_of_publishing = 100'000'000'000;
 
 Scenario draw_scenario(std::uint64_t seed);
+void add_bursts(Random& random, Scenario& scenario);  // and sets `--on-loss redo`
 
 std::string describe(const Scenario& scenario);
 

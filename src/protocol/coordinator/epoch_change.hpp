@@ -13,6 +13,14 @@ struct EpochChange {
     rollback,  // Every block is restored.
   };
 
+  // Where a new lineage begins, and why.
+  struct Origin {
+    enum class Cause : std::uint8_t { loss, holders_returned, operator_asked };
+
+    Cause cause;
+    std::shared_ptr<const Commit> commit;  // null for the input
+  };
+
   // It begins as no change at all.
   explicit EpochChange(const Record& record);
 
@@ -28,8 +36,9 @@ struct EpochChange {
   Health health;
   std::vector<bool> evicted;  // by machine, even if it has been admitted again since
   Kind kind = Kind::replay;
-  bool loses_windows = false;  // in a job that slides: an evicted machine had some
-  std::string why;             // the reasons, for the log
+  std::optional<Origin> origin;  // only with a rollback
+  bool loses_windows = false;    // in a job that slides: an evicted machine had some
+  std::string why;               // the reasons, for the log
 };
 
 }  // namespace bw

@@ -42,7 +42,7 @@ BlockRanges lost_blocks(const ClusterSnapshot& cluster, const EpochChange& chang
 BlockRanges find_missing(const ClusterSnapshot& cluster, const ReplicaMap& replicas,
                          const BlockRanges& to_restore) {
   const std::shared_ptr<const Commit>& commit = cluster.record.commit;
-  if (!commit || cluster.record.start_over) return {};
+  if (!commit) return {};
   // No block can go on without the output that the commit covers.
   for (const Shard* log : commit->logs()) {
     if (replicas.holders(log->manifest).empty()) return cluster.every_block();
@@ -122,7 +122,7 @@ std::optional<Record> admit_holders(const ClusterSnapshot& cluster, EpochChange 
 }  // namespace
 
 std::optional<Record> RecoveryPlanner::plan(const ClusterSnapshot& cluster, EpochChange change,
-                                            const Burdens& burdens) {
+                                            const Burdens& burdens, const LossPolicy& losses) {
   const Record& record = cluster.record;
   awaits_word_ = (change.is_needed() || cluster.view.awaits_word()) &&
                  change.view.count_alive() > 0 && record.commit && !record.start_over &&
@@ -131,6 +131,8 @@ std::optional<Record> RecoveryPlanner::plan(const ClusterSnapshot& cluster, Epoc
     missing_.clear();
     return admit_holders(cluster, std::move(change));
   }
+  LossPolicy::restart_if_asked(cluster, change);
+  losses.reinstate_if_whole(cluster, change);
   // A restore that is under way may lose its last source, without any need for a new epoch.
   const auto is_restoring = [](const Heartbeat& one) { return !one.needs.empty(); };
   if (!change.is_needed() && !cluster.is_any_present(is_restoring)) {
@@ -147,10 +149,13 @@ std::optional<Record> RecoveryPlanner::plan(const ClusterSnapshot& cluster, Epoc
                             cluster.now);
   const BlockRanges missing =
       find_missing(cluster, replicas, change.kind == Kind::rollback ? everything : lost);
-  if (!missing.empty()) {
-    pause(cluster, missing);
-    return std::nullopt;
+  if (!missing.empty() && !change.origin) {
+    if (pause(cluster, missing)) losses.redo_if_due(cluster, change);
+    if (!change.origin) return std::nullopt;
   }
+  // The pause, and the time that it has lasted, stand until the ledger has taken the new lineage.
+  if (change.origin && change.view.count_alive() > 0)
+    return begin_epoch(cluster, std::move(change), replicas, burdens);
   // The restore goes on, but a pause ends only once it has succeeded.
   if (!change.is_needed() && restores_from_non_member(cluster)) return std::nullopt;
   if (!std::exchange(missing_, {}).empty()) host_.note(Event::unpause, "every block has a replica");
@@ -158,14 +163,19 @@ std::optional<Record> RecoveryPlanner::plan(const ClusterSnapshot& cluster, Epoc
   return begin_epoch(cluster, std::move(change), replicas, burdens);
 }
 
-// The pause is not announced while some node may still find the replicas on its disk.
-void RecoveryPlanner::pause(const ClusterSnapshot& cluster, const BlockRanges& missing) {
+void RecoveryPlanner::on_record(const Record& before, const Record& after) {
+  if (before.lineage.number != after.lineage.number) missing_.clear();
+}
+
+// Returns false, and announces nothing, while some node may still find the replicas on its disk.
+bool RecoveryPlanner::pause(const ClusterSnapshot& cluster, const BlockRanges& missing) {
   const auto may_find_more = [&](const Heartbeat& one) {
     return one.checking || one.version < cluster.versions.commit;
   };
-  if (cluster.is_any_present(may_find_more) || missing == missing_) return;
-  host_.note(Event::pause, fmt::format("{} blocks have no live replica", count_blocks(missing)));
-  missing_ = missing;
+  if (cluster.is_any_present(may_find_more)) return false;
+  if (std::exchange(missing_, missing) != missing)
+    host_.note(Event::pause, fmt::format("{} blocks have no live replica", count_blocks(missing)));
+  return true;
 }
 
 Record RecoveryPlanner::begin_epoch(const ClusterSnapshot& cluster, EpochChange change,
@@ -182,7 +192,8 @@ Record RecoveryPlanner::begin_epoch(const ClusterSnapshot& cluster, EpochChange 
   Record next = cluster.record;
   next.generation = next.generation + 1;
   if (change.kind == Kind::rollback) next.launch = launch_for(cluster.record, view);
-  next.commit = next.start_over ? nullptr : replicas.with_holders(next.commit);
+  if (change.origin) begin_lineage(cluster, *change.origin, next);
+  next.commit = replicas.with_holders(next.commit);
   if (!next.commit) next.lasting = nullptr;
   next.start_over = StartOver::not_asked;
   next.outsiders.clear();

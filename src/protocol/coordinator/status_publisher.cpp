@@ -61,6 +61,7 @@ void StatusPublisher::publish(const ClusterSnapshot& cluster, const Situation& s
 
   status_ = {.epoch = cluster.view.epoch,
              .sequence = status_.sequence + 1,
+             .written_at = host_.calendar_time(),
              .state = state,
              .round = total.slowest.value_or(status_.round),
              .progress = !total.recovering && total.slowest ? total.fraction : status_.progress,
@@ -69,6 +70,7 @@ void StatusPublisher::publish(const ClusterSnapshot& cluster, const Situation& s
                            : situation.checkpoints.checkpoint().stage != Checkpoint::Stage::never,
              .missing = situation.missing,
              .missing_logs = situation.missing_logs,
+             .redo_in = situation.redo_in,
              .silent = cluster.absences.silent,
              .reached = cluster.detector.count_reached(cluster.view),
              .checkpoints = situation.checkpoints.policy().history(),

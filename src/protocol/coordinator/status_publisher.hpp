@@ -15,6 +15,7 @@ class StatusPublisher {
   struct Situation {
     const BlockRanges& missing;
     std::vector<LogId> missing_logs{};
+    std::optional<Seconds> redo_in{};
     std::vector<MachineId> full_stores;
     const CheckpointDriver& checkpoints;
     bool cannot_write = false;

@@ -81,6 +81,7 @@ class NodeProcess final : public NodeHost {
   }
 
   Time now() override { return Clock::now().time_since_epoch(); }
+  Duration calendar_time() override { return std::chrono::system_clock::now().time_since_epoch(); }
   std::uint64_t random() override { return random_number(); }
   Store& store() override { return *store_; }
   std::optional<RunId> stored_run() override { return stored_run_; }

@@ -25,8 +25,12 @@ class Checker : public Observer {
   std::string name_;
 };
 
+inline bool is_new_lineage(const Record* before, const Record& after) {
+  return before != nullptr && before->lineage.number != after.lineage.number;
+}
+
 inline bool is_new_commit(const Record* before, const Record& after) {
-  return after.commit &&
+  return after.commit && !is_new_lineage(before, after) &&
          (!before || !before->commit || before->commit->generation != after.commit->generation);
 }
 
@@ -46,6 +50,7 @@ std::unique_ptr<Checker> check_commits(const Truth& truth);   // promise 2: what
 std::unique_ptr<Checker> check_marks(const Truth& truth);     // promise 2: who remembers it
 std::unique_ptr<Checker> check_rounds(const Truth& truth);    // promise 3
 std::unique_ptr<Checker> check_pauses(const Truth& truth);    // promise 4: when it waits
+std::unique_ptr<Checker> check_lineages(const Truth& truth);  // promise 4: when it goes back
 std::unique_ptr<Checker> check_outcomes(const Truth& truth);  // promise 4: when it ends
 std::unique_ptr<Checker> check_lead(const Truth& truth);      // bounded memory: envelopes
 std::unique_ptr<Checker> check_restores(const Truth& truth);  // bounded memory: saved states
@@ -60,6 +65,7 @@ std::unique_ptr<Checker> check_liveness(const Truth& truth);
 
 inline std::vector<std::unique_ptr<Checker>> make_checkers(const Truth& truth) {
   std::vector<std::unique_ptr<Checker>> checkers;
+  checkers.push_back(check_lineages(truth));
   if (truth.job.plan.slide) {
     for (const auto make : {check_seams, check_segments}) checkers.push_back(make(truth));
   }

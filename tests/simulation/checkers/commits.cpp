@@ -12,7 +12,8 @@ class Commits : public Checker {
 
  private:
   void on_record(const Record* before, const Record& after) override {
-    if (before != nullptr && before->commit && !before->start_over) {
+    // lineages.cpp says when a new lineage may begin.
+    if (before != nullptr && before->commit && !is_new_lineage(before, after)) {
       expect(after.commit && after.commit->round >= before->commit->round,
              "the commit of round {} was given up", before->commit->round.value);
     }

@@ -75,7 +75,17 @@ class Liveness : public Checker {
     if (is_new_commit(before, after) &&
         after.commit->round > std::exchange(committed_, after.commit->round))
       advanced_at_ = world_.now();
+    if (is_new_lineage(before, after) && !before->start_over) on_lineage(after);
     if (before != nullptr && is_new_search(*before, after)) searched_at_ = world_.now();
+  }
+
+  // The work is to be done again, and gets its time again. That takes a fault each time, but for
+  // the return to a commit that was set aside.
+  void on_lineage(const Record& record) {
+    expect(record.lineage.number <= 2 * truth_.faults.struck().size() + 1,
+           "the job keeps changing its lineage");
+    searched_at_ = world_.now();
+    furthest_ = committed_ = record.commit ? record.commit->round : Round();
   }
 
   // Only the operator can help a job that has lost a shard, and waits for an unbroken pause. A node

@@ -80,7 +80,7 @@ class Pauses : public Checker {
       return;
     }
     if (!expect(record.commit != nullptr, "the job is paused with no commit to wait for")) return;
-    expect(truth_.faults.struck().size() > 1 ||
+    expect(truth_.faults.struck().size() > 1 || truth_.faults.has_struck("burst") ||
                truth_.faults.struck()[0].find("partition") != std::string::npos ||
                !record.commit->replicated,
            "one fault has lost committed blocks");

@@ -64,6 +64,7 @@ void NodeProcess::save_soon() {
 }
 
 Time NodeProcess::now() { return machine.clock(); }
+Duration NodeProcess::calendar_time() { return world_.now(); }
 std::uint64_t NodeProcess::random() { return world_.random.next(); }
 Congestion NodeProcess::take_measured_congestion() {
   const Duration rtt = std::exchange(machine.measured_rtt, {});

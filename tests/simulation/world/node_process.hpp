@@ -38,6 +38,7 @@ class NodeProcess final : public Process, private NodeHost {
 
  private:
   Time now() override;
+  Duration calendar_time() override;
   void note(Event event, const std::string& detail) override;
   std::uint64_t random() override;
   Store& store() override;

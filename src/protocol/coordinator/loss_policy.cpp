@@ -1,0 +1,118 @@
+#include "protocol/coordinator/loss_policy.hpp"
+
+#include <fmt/format.h>
+
+namespace bw {
+namespace {
+
+using Cause = EpochChange::Origin::Cause;
+
+// A job waits for its holders for this share of the time that it would take to do without them.
+constexpr double share_of_redo_to_wait = 0.1;
+
+// The newest commit that is older than the record's and wholly there, or null for the input.
+std::shared_ptr<const Commit> fallback_of(const Record& record) {
+  const bool is_older =
+      record.commit && record.lasting && record.lasting->generation < record.commit->generation;
+  return is_older ? record.lasting : nullptr;
+}
+
+// Rounds are taken to be equally long. The fewer machines are left, the longer each takes.
+Seconds time_to_redo(const ClusterSnapshot& cluster, Seconds run_time) {
+  const auto lost = static_cast<double>(cluster.record.commit->round.value);
+  const std::shared_ptr<const Commit> fallback = fallback_of(cluster.record);
+  const double share =
+      fallback ? (lost - static_cast<double>(fallback->round.value)) / std::max(lost, 1.0) : 1;
+  const auto machines = static_cast<double>(cluster.view.count_alive());
+  return run_time * share * machines / std::max(cluster.detector.count_heard(), 1U);
+}
+
+std::string name_of(const std::shared_ptr<const Commit>& commit) {
+  return commit ? fmt::format("round {}", commit->round.value) : "the input";
+}
+
+}  // namespace
+
+void LossPolicy::observe(const ClusterSnapshot& cluster, const Situation& situation) {
+  const Record& record = cluster.record;
+  slowest_ = situation.slowest;
+  const std::pair latest(cluster.view.epoch, record.holder_signs);
+  if (std::exchange(seen_, latest).value_or(latest) != latest || !situation.ledger_works) {
+    silent_since_ = cluster.now;
+    deserted_since_.reset();
+  }
+  time_left_.reset();
+  if (!situation.is_paused || !record.commit) return paused_since_.reset();
+  if (!paused_since_) paused_since_ = silent_since_ = cluster.now;
+  if (cluster.settings.on_loss == OnLoss::redo && cluster.plan.rereadable)
+    time_left_ = std::max(due_at(cluster, situation.run_time) - cluster.now, Duration());
+}
+
+// A job that was deserted may only have lost power, and its holders be about to return. So that
+// silence counts only if little is at stake, which it is with a lasting copy.
+Time LossPolicy::due_at(const ClusterSnapshot& cluster, Seconds run_time) const {
+  const Time silent_since =
+      fallback_of(cluster.record) ? deserted_since_.value_or(silent_since_) : silent_since_;
+  const Seconds worth_waiting = share_of_redo_to_wait * time_to_redo(cluster, run_time);
+  return std::max(silent_since + Timeouts::before_redo,
+                  *paused_since_ + std::chrono::round<Duration>(worth_waiting));
+}
+
+// `blockwork restart` is a redo that does not wait. Any other request is for the input, as is one
+// that passes the work to another launch.
+void LossPolicy::restart_if_asked(const ClusterSnapshot& cluster, EpochChange& change) {
+  const Record& record = cluster.record;
+  if (!record.start_over) return;
+  const bool may_keep_work = record.start_over == StartOver::on_machines_left &&
+                             count_able_to_work(record, change.view) > 0;
+  change.origin = {Cause::operator_asked, may_keep_work ? fallback_of(record) : nullptr};
+}
+
+void LossPolicy::reinstate_if_whole(const ClusterSnapshot& cluster, EpochChange& change) const {
+  const Record& record = cluster.record;
+  if (!record.set_aside || change.origin || count_able_to_work(record, change.view) == 0) return;
+  if (!paused_since_ && record.set_aside->round <= slowest_) return;
+  const auto is_held = [&](const Shard* part) {
+    return std::ranges::any_of(part->holders, [&](MachineId holder) {
+      const PeerState* peer = cluster.replicas.peer(holder);
+      return peer != nullptr && change.view.member(holder).alive &&
+             peer->heartbeat->store.set_aside.contains(part->manifest);
+    });
+  };
+  if (!std::ranges::all_of(record.set_aside->parts(), is_held)) return;
+  change.origin = {Cause::holders_returned, record.set_aside};
+  change.roll_back("the holders of a later commit have returned");
+}
+
+void LossPolicy::redo_if_due(const ClusterSnapshot& cluster, EpochChange& change) const {
+  if (time_left_ != Seconds() || count_able_to_work(cluster.record, change.view) == 0) return;
+  change.origin = {Cause::loss, fallback_of(cluster.record)};
+  change.roll_back("what was lost is computed again");
+}
+
+void begin_lineage(const ClusterSnapshot& cluster, const EpochChange::Origin& origin,
+                   Record& next) {
+  const std::shared_ptr<const Commit> given_up = std::exchange(next.commit, origin.commit);
+  if (origin.cause != Cause::loss) {
+    next.set_aside = nullptr;
+  } else if (!next.set_aside) {  // Otherwise that is further ahead.
+    next.set_aside = given_up;
+  }
+  // A lasting commit that is no newer than the origin is one that the origin went on from.
+  if (next.lasting && (!next.commit || next.commit->generation < next.lasting->generation))
+    next.lasting = nullptr;
+  if (given_up == next.commit) return;
+  ++next.lineage.number;
+  cluster.note_if_recorded(
+      origin.cause == Cause::holders_returned ? Event::reinstate : Event::redo,
+      fmt::format("lineage {} begins from {}, in place of {}", next.lineage.number,
+                  name_of(next.commit), name_of(given_up)));
+}
+
+void release_if_overtaken(const Record& before, Record& next) {
+  if (!next.set_aside) return;
+  const bool is_overtaken = next.commit && next.commit->round >= next.set_aside->round;
+  if (is_overtaken || next.is_done() || next.launch != before.launch) next.set_aside = nullptr;
+}
+
+}  // namespace bw

@@ -1,0 +1,163 @@
+// A job gives up its commit only if the operator asks for that; or if it may redo, has been paused
+// for long enough, and no holder of what it lacks can write to the ledger. It then goes back no
+// further than it must, with every block, and what it gave up stays until that has been overtaken.
+
+#include "checkers/checker.hpp"
+
+namespace bw::sim {
+namespace {
+
+bool is_same(const std::shared_ptr<const Commit>& one, const std::shared_ptr<const Commit>& other) {
+  return one && other && one->generation == other->generation;
+}
+
+class Lineages : public Checker {
+ public:
+  explicit Lineages(const Truth& truth) : Checker(truth, "lineages") {}
+
+ private:
+  static constexpr Duration least_wait = 20s;
+
+  void on_note(const NodeProcess& node, Event event, const std::string& /*detail*/) override {
+    if (event == Event::pause) paused_at_.try_emplace(node.info.instance, world_.now());
+    if (event == Event::unpause) paused_at_.erase(node.info.instance);
+  }
+
+  void on_status(const CoordinatorStatus& status) override {
+    if (world_.now() - std::exchange(status_at_, world_.now()) > 1s) was_deserted_ = true;
+    if (status.state == JobState::running) was_deserted_ = false;
+    expect(!status.redo_in || may_redo(), "a job that must wait says that it will redo");
+    expect(status.missing.empty() || status.redo_in || !may_redo(),
+           "a job that may redo says that it waits for any time");
+  }
+
+  void on_record(const Record* before, const Record& after) override {
+    if (before == nullptr) return;
+    if (before->holder_signs != after.holder_signs) signed_at_ = world_.now();
+    if (is_new_lineage(before, after)) check_origin(*before, after);
+    if (before->set_aside && !is_same(before->set_aside, after.set_aside)) {
+      expect(before->start_over || after.is_done() || after.launch != before->launch ||
+                 (after.commit && after.commit->round >= before->set_aside->round),
+             "the commit that was set aside is let go before it is overtaken");
+    }
+  }
+
+  void check_origin(const Record& before, const Record& after) {
+    expect(after.view->epoch > before.view->epoch && after.view->rolled_back == after.view->epoch,
+           "a lineage begins, and some blocks keep their work of the last");
+    if (is_same(after.commit, before.set_aside)) {
+      expect(!before.start_over, "the operator asked for a new start, and got an old commit");
+      check_is_whole(*after.commit);
+    } else if (!before.start_over) {
+      check_redo(before, after);
+    }
+    paused_at_.clear();
+    could_sign_since_.clear();
+  }
+
+  void check_is_whole(const Commit& commit) const {
+    for (const Shard& shard : truth_.shards_of(commit)) {
+      for (const Hash blob : truth_.blobs_of(shard)) {
+        const auto had_it = [&](const Machine& one) { return one.disk.kept(blob, set_aside_at_); };
+        expect(std::ranges::any_of(world_.machines, had_it),
+               "a commit is taken up again, though blob {} was gone", describe(blob));
+      }
+    }
+  }
+
+  void check_redo(const Record& before, const Record& after) {
+    expect(may_redo(), "a job that must wait has given up its commit");
+    expect(truth_.faults.struck().size() > 1 || !is_of_one_machine(truth_.faults.struck().at(0)) ||
+               !before.commit->replicated,
+           "one machine's failure has cost a commit");
+    const bool can_use_copy = before.lasting && !is_same(before.lasting, before.commit);
+    expect(can_use_copy ? is_same(after.commit, before.lasting) : !after.commit,
+           "the job goes back to other than the newest commit that is wholly there");
+    expect(after.set_aside || (after.commit && after.commit->round == before.commit->round),
+           "the commit that was given up is not set aside");
+    if (!before.set_aside) set_aside_at_ = world_.now();
+
+    const Time decided_at = world_.ledger.record_sent_at();
+    const auto pause = paused_at_.find(after.view->coordinator.instance);
+    if (!expect(pause != paused_at_.end(), "the job goes back without having paused")) return;
+    expect(decided_at - pause->second >= least_wait || (was_deserted_ && can_use_copy),
+           "the job goes back after a pause of {} ms", (decided_at - pause->second) / 1ms);
+    expect(!signed_at_ || decided_at - *signed_at_ >= least_wait,
+           "the job goes back though a holder has just written to the ledger");
+    for (const auto& [machine, since] : could_sign_since_) {
+      expect(decided_at - since < least_wait - 5s,
+             "the job goes back though m{} holds what it lacks, and reaches the ledger", machine);
+    }
+  }
+
+  static bool is_of_one_machine(const std::string& fault) {
+    return fault != "burst" && fault != "blackout" && fault.find("partition") == std::string::npos;
+  }
+
+  bool may_redo() const {
+    return world_.settings.on_loss == OnLoss::redo && truth_.job.plan.rereadable;
+  }
+
+  void on_second() override {
+    for (Machine& machine : world_.machines) {
+      if (could_sign(machine)) {
+        could_sign_since_.try_emplace(machine.index, world_.now());
+      } else {
+        could_sign_since_.erase(machine.index);
+      }
+    }
+  }
+
+  // A node that has just started has yet to look at its disk.
+  bool could_sign(Machine& machine) const {
+    const Record* record = world_.ledger.record();
+    const std::optional<CoordinatorStatus>& status = world_.ledger.coordinator_status();
+    if (!status || !status->redo_in || !record->commit || !machine.up()) return false;
+    const Disk& disk = machine.disk;
+    if (machine.node()->held() || world_.now() - machine.node()->booted < 2s ||
+        world_.ledger.down + world_.ledger.flaky + machine.partition_from_ledger +
+                machine.cannot_write_ledger + disk.hung + disk.unreadable + disk.slow + disk.full +
+                disk.nearly_full >
+            0)
+      return false;
+    const std::optional<MachineId> id = record->view->find(machine.name);
+    return std::ranges::any_of(missing_parts(*status, *record->commit), [&](const Shard* part) {
+      return std::ranges::count(part->holders, id) > 0 &&
+             std::ranges::all_of(truth_.blobs_of(*part),
+                                 [&](Hash blob) { return disk.readable(blob); });
+    });
+  }
+
+  void on_discard(const Machine& machine, Hash blob) override {
+    const Record& record = *world_.ledger.record();
+    if (!record.set_aside) return;
+    const auto others = std::ranges::count_if(world_.machines, [&](const Machine& other) {
+      return &other != &machine && other.disk.kept(blob, Time());
+    });
+    for (const Shard& shard : truth_.shards_of(*record.set_aside)) {
+      if (std::ranges::count(shard.holders, record.view->find(machine.name)) == 0) continue;
+      const bool knows_it = world_.machines[machine.index].node()->record().set_aside != nullptr;
+      const std::vector<Hash> blobs = truth_.blobs_of(shard);
+      const auto is_there = [&](Hash one) { return one == blob || machine.disk.readable(one); };
+      expect((!knows_it && others >= 2) || std::ranges::count(blobs, blob) == 0 ||
+                 !std::ranges::all_of(blobs, is_there) ||
+                 truth_.faults.has_struck("unreadable-disk"),
+             "{} discarded blob {} of the commit that is set aside", machine.name, describe(blob));
+    }
+  }
+
+  std::map<NodeInstanceId, Time> paused_at_;  // by coordinator
+  std::map<std::size_t, Time> could_sign_since_;
+  std::optional<Time> signed_at_;
+  Time set_aside_at_{};
+  Time status_at_{};
+  bool was_deserted_ = false;  // no status was written for a while, since the job last ran
+};
+
+}  // namespace
+
+std::unique_ptr<Checker> check_lineages(const Truth& truth) {
+  return std::make_unique<Lineages>(truth);
+}
+
+}  // namespace bw::sim
