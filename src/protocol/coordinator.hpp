@@ -36,6 +36,7 @@ class Coordinator {
 
  private:
   void decide();
+  void observe_losses(const ClusterSnapshot& cluster);
   void deal(const ClusterSnapshot& cluster);
   std::optional<Record> next_record(const ClusterSnapshot& cluster);
   std::optional<Record> commit(const ClusterSnapshot& cluster);
@@ -64,6 +65,7 @@ class Coordinator {
   SpeedJudge disk_speeds_{context_, standings_, &SpeedReports::disk};
   HealthMonitor health_;
   MembershipPolicy membership_;
+  LossPolicy losses_;
   RecoveryPlanner recovery_;
   ReplicaPlanner replicas_;
   OutputDriver output_;
