@@ -55,10 +55,15 @@ class Fleet:
             process.wait()
         shutil.rmtree(self.folder, ignore_errors=True)
 
+    def place(self, number: int) -> tuple[str, str]:
+        """The words that come before that node's command, and its address."""
+        return "", f"127.0.0.{2 + number}"
+
     def add(self, core: int) -> subprocess.Popen:
         i = len(self.nodes)
-        command = (f"taskset -c {core} {self._program} node --name m{i} --store {self.folder}/m{i} "
-                   f"--listen 127.0.0.{2 + i} {self._job}")
+        prefix, address = self.place(i)
+        command = (f"{prefix} taskset -c {core} {self._program} node --name m{i} --store {self.folder}/m{i} "
+                   f"--listen {address} {self._job}")
         self.nodes.append(subprocess.Popen(command.split(), stdout=subprocess.PIPE, stderr=subprocess.DEVNULL))
         self.living[i] = core
         return self.nodes[i]

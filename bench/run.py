@@ -48,7 +48,7 @@ BENCHMARKS = {
     "late-death": reading.late_death, "output": output.tail, "slow-machine": slow_machine.compare,
     "census-files": census_speed.files, "census-death": census_speed.one_death,
     "census-deaths": census_speed.many_deaths,
-    "sliding": sliding.compare,
+    "sliding": sliding.compare, "slow-link": script("slow_link.py"),
     "short-death": detection.short_death,
     "label": labelling.compare, "analyses": analyses.compare,
     "persistence": script("persistence.py", ROOT / "build/venv/bin/python"),
