@@ -70,6 +70,8 @@ void NodeProcess::on_notice() {
 Time NodeProcess::now() { return machine.clock(); }
 Duration NodeProcess::calendar_time() { return world_.now(); }
 std::uint64_t NodeProcess::random() { return world_.random.next(); }
+std::uint64_t NodeProcess::take_arrived_bytes() { return machine.slow_link > 0 ? 60'000 : 0; }
+
 Congestion NodeProcess::take_measured_congestion() {
   const Duration rtt = std::exchange(machine.measured_rtt, {});
   return {static_cast<std::uint32_t>(rtt / 1ms), rtt > 0s};

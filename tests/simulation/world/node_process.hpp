@@ -48,7 +48,7 @@ class NodeProcess final : public Process, private NodeHost {
   void send(const Address& node, Lane lane, NodeMessage message) override;
   void send_probe(const Address& node, const Probe& probe) override;
   void set_idle(bool is_idle) override { is_idle_ = is_idle; }
-  std::uint64_t take_arrived_bytes() override { return machine.slow_link > 0 ? 60'000 : 0; }
+  std::uint64_t take_arrived_bytes() override;
   Congestion take_measured_congestion() override;
   void allow_for(Congestion /*congestion*/) override {}  // here a slow connection never breaks
   WorkerGroup start_workers(IncarnationId incarnation) override;
