@@ -57,7 +57,7 @@ void Messenger::send(const Address& node, NodeMessage message) {
 void Messenger::schedule_tick() {
   ticker_.expires_after(Timeouts::tick);
   ticker_.async_wait([this](const asio::error_code&) {
-    handlers_.on_tick(gauge_.take_arrival());
+    handlers_.on_tick(gauge_.take_arrived_bytes() > 0);
     schedule_tick();
   });
 }

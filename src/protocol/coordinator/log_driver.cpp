@@ -39,8 +39,11 @@ void choose_best(const LogDriver::Choice& choice, std::size_t wanted, const auto
 
 // Notices to all machines do not come at one moment. The role passes from each to the next, and
 // must in the end return to those that have the log.
-bool is_late_to_begin(const Heartbeat& heartbeat, Hash head) {
-  return heartbeat.leaving && head != Hash() && !heartbeat.holds.contains(head);
+bool is_late_to_begin(const LogDriver::Choice& choice, LogId log, MachineId machine) {
+  const auto& commit = choice.cluster.record.commit;
+  return choice.replicas.peer(machine)->heartbeat->leaving && commit &&
+         commit->log(log).manifest != Hash() &&
+         std::ranges::count(commit->log(log).holders, machine) == 0;
 }
 
 // The successor of a replica that seems dead begins at once, while there is a holder to fetch from.
@@ -94,8 +97,9 @@ std::vector<MachineId> LogDriver::choose_for_main_log(const Choice& choice) cons
     return std::tuple(
         heartbeat.store_failing, only_holds && chosen.empty(),
         !std::ranges::binary_search(replicas.preferred(), machine), partitioned.contains(machine),
-        std::ranges::any_of(chosen, shares_host), only_holds, is_late_to_begin(heartbeat, head),
-        rank, heartbeat.output.of(log_).rank.value_or(UINT32_MAX), !heartbeat.holds.contains(head),
+        std::ranges::any_of(chosen, shares_host), only_holds,
+        is_late_to_begin(choice, log_, machine), rank,
+        heartbeat.output.of(log_).rank.value_or(UINT32_MAX), !heartbeat.holds.contains(head),
         cluster.record.health.of(peer.node.name).quarantined, std::ranges::any_of(chosen, is_near),
         peer.node.instance == view.coordinator.instance, bool{has_blocks[machine.value]},
         machine == standby, (place + stride - 1) % stride, place);
@@ -111,7 +115,6 @@ std::vector<MachineId> LogDriver::choose_for_main_log(const Choice& choice) cons
 std::vector<MachineId> LogDriver::choose_for_stripe(const Choice& choice) const {
   const ReplicaMap& replicas = choice.replicas;
   const Record& record = choice.cluster.record;
-  const Hash head = record.commit ? record.commit->log(log_).manifest : Hash();
   const std::set<MachineId> partitioned = partitioned_from_peers(choice);
   std::vector<MachineId> chosen;
   const auto flaws = [&](MachineId machine) {
@@ -119,7 +122,7 @@ std::vector<MachineId> LogDriver::choose_for_stripe(const Choice& choice) const 
     return std::array{replicas.peer(machine)->heartbeat->store_failing,
                       !std::ranges::binary_search(replicas.preferred(), machine),
                       partitioned.contains(machine), std::ranges::any_of(chosen, shares_host),
-                      is_late_to_begin(*replicas.peer(machine)->heartbeat, head)};
+                      is_late_to_begin(choice, log_, machine)};
   };
   // This spares a large job from weighing all machines for each stripe in each decision.
   for (const MachineId machine : replicas_) {
@@ -130,6 +133,7 @@ std::vector<MachineId> LogDriver::choose_for_stripe(const Choice& choice) const 
   if (chosen.size() == 2 && !needs_successor(choice, log_, chosen)) return chosen;
   chosen.clear();
 
+  const Hash head = record.commit ? record.commit->log(log_).manifest : Hash();
   const std::size_t count = choice.view.members.size();
   const Striping striping(choice.cluster.plan, choice.cluster.settings, choice.view);
   const std::size_t first = 2 + count * (log_.value - 1) / std::max(striping.last(), log_).value;

@@ -39,10 +39,11 @@ void PrefixCommitter::on_record(const Record& before, const Record& after) {
   if (committed_windows(before) != committed_windows(after)) unsaved_since_.reset();
 }
 
+// A grace may be too short for a commit at every N-th of the windows that are finished.
 bool PrefixCommitter::holds_back(const ClusterSnapshot& cluster, const SegmentTable& table) {
   const std::int64_t every = cluster.settings.commit_every;
   return every > 0 && table.frontier() / every > committed_windows(cluster.record) / every &&
-         has_prefix_to_save(cluster, table);
+         !cluster.is_any_leaving && has_prefix_to_save(cluster, table);
 }
 
 void PrefixCommitter::consider(const ClusterSnapshot& cluster, const SegmentTable& table,

@@ -80,7 +80,9 @@ class Pauses : public Checker {
       return;
     }
     if (!expect(record.commit != nullptr, "the job is paused with no commit to wait for")) return;
-    expect(truth_.faults.struck().size() > 1 || truth_.faults.has_struck("burst") ||
+    // A machine that starts after all members have stopped waits for them.
+    expect(truth_.faults.struck().size() > 1 || world_.events().contains("gone:stopped") ||
+               truth_.faults.has_struck("burst") ||
                truth_.faults.struck()[0].find("partition") != std::string::npos ||
                !record.commit->replicated,
            "one fault has lost committed blocks");
