@@ -52,7 +52,7 @@ def test_an_untested_version_takes_the_public_route(monkeypatch, package, versio
     write(flow(), "flow.nc")
     write(flow(), "flow.zarr")
     catalog = bw.census("flow.nc", processes=1)
-    for private in "_xarray.Files._translate", "_census_in_place._find_files":
+    for private in "_reading._xarray.Files._translate", "_eddies._census_in_place._find_files":
         monkeypatch.setattr(f"blockwork.{private}", lambda *_: pytest.fail("private parts were translated"))
     monkeypatch.setattr(package, "__version__", version)
     stored = xr.open_zarr("flow.zarr").u

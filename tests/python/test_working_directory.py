@@ -98,7 +98,9 @@ def test_nor_another_of_the_users_own_that_takes_it_while_it_is_read(tmp_path, m
         return bw.census(synthetic=(2, 1, 200, 200), seed=seed, output=tmp_path / (name + ending), processes=1,
                          dir=next(dirs))
 
-    def swap_and_read(path, read=getattr(bw._eddies._census, reader := "_read_csv" if ending == ".csv" else "_read_variables")):
+    reader = "_read_csv" if ending == ".csv" else "_read_variables"
+
+    def swap_and_read(path, read=getattr(bw._eddies._census, reader)):
         (tmp_path / f"eddies{ending}").rename(tmp_path / "aside")
         (tmp_path / f"other{ending}").rename(tmp_path / f"eddies{ending}")
         return read(path)
