@@ -1,5 +1,6 @@
 #include "grids/cell_positions.hpp"
 
+#include "grids/north_fold.hpp"
 #include "grids/planes.hpp"
 
 namespace bw::grids {
@@ -110,7 +111,28 @@ std::vector<Position> CellPositions::wrapped_points(const Box& box) const {
   return result;
 }
 
+CellPositions CellPositions::with_any_fold() && {
+  if (periodic_ && !points_.metres)
+    fold_ = find_fold(points_.rows, columns_, [this](const Box& box) { return as_stored(box); });
+  return std::move(*this);
+}
+
 std::vector<Position> CellPositions::of(const Box& cells) const {
+  std::vector<Position> result = as_stored(cells);
+  if (!fold_) return result;
+  const Planes out(cells);
+  for (const Fold::Part& part : fold_->repeats_in(cells)) {
+    const std::vector<Position> twins = as_stored(part.cells);
+    const Planes points(part.points);
+    for (std::int64_t j = 0; j < points.rows; ++j) {
+      std::copy_n(twins.rbegin() + j * points.columns, points.columns,
+                  &result[out.offset(0, points.first_row + j, points.first_column)]);
+    }
+  }
+  return result;
+}
+
+std::vector<Position> CellPositions::as_stored(const Box& cells) const {
   if (stagger_ == Stagger::none) return wrapped_points(cells);
   Box box = cells;
   box.lower[1] += first_face(stagger_);

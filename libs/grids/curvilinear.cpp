@@ -14,13 +14,11 @@ namespace {
 
 using grids::difference;
 using grids::dot;
+using grids::is_usable;
 
 constexpr double earth_radius_metres = 6'371'000;
-constexpr double sin_of_89_degrees = 0.99985;  // nearer to a pole, east turns too fast
 constexpr std::int64_t tile_rows = 32;
 constexpr std::int64_t tile_columns = 512;
-
-bool is_usable(const Position& p) { return std::abs(p[2]) < sin_of_89_degrees; }
 
 // One row, from the positions of its cells and their neighbors. The planes of `turn` and
 // `gradient` are `plane` floats apart.
@@ -158,7 +156,7 @@ grids::Planes own_cells(const CurvilinearGrid& grid, const Box& box) {
 // its `usable`. In the places, it has its areas and then its positions.
 class CurvilinearGrid::Impl {
  public:
-  explicit Impl(grids::CellPositions positions) : cells(std::move(positions)) {}
+  explicit Impl(grids::CellPositions positions) : cells(std::move(positions).with_any_fold()) {}
 
   Metrics metrics(const grids::Planes& box) const {
     const auto* row = reinterpret_cast<const float*>(metrics_.rows_of(box));
@@ -244,6 +242,7 @@ std::int64_t CurvilinearGrid::rows() const { return impl_->cells.points().rows; 
 std::int64_t CurvilinearGrid::columns() const { return impl_->cells.columns(); }
 std::int64_t CurvilinearGrid::first_column() const { return impl_->cells.first_column(); }
 bool CurvilinearGrid::periodic() const { return impl_->cells.periodic(); }
+const std::optional<Fold>& CurvilinearGrid::fold() const { return impl_->cells.fold(); }
 bool CurvilinearGrid::spherical() const { return !impl_->cells.points().metres; }
 
 CurvilinearGrid::Metrics CurvilinearGrid::metrics(const Box& box) const {

@@ -42,8 +42,22 @@ struct Problem {
   }
 };
 
+// The cells that the points around a cell repeat.
+std::vector<Coords> twins_around(const Coords& cell, const Fold& fold) {
+  const int x = cell.size() - 1;
+  std::vector<Coords> twins;
+  for (const auto [rows, columns] : {std::array{1, 0}, {0, 1}, {0, -1}}) {
+    if (!fold.repeats(cell[x - 1] + rows, cell[x] + columns)) continue;
+    Coords& twin = twins.emplace_back(cell);
+    twin[x - 1] = fold.row_sum - cell[x - 1] - rows;
+    twin[x] = fold.twin_column(cell[x] + columns);
+  }
+  return twins;
+}
+
 std::vector<Coords> neighbors_of(const Coords& cell, const Problem& problem) {
   std::vector<Coords> neighbors;
+  if (problem.options.fold) neighbors = twins_around(cell, *problem.options.fold);
   for_each_index(Coords(std::vector<std::int64_t>(cell.size(), 3)), [&](Coords next) {
     int changes = 0;
     for (int axis = 0; axis < cell.size(); ++axis) {
@@ -263,6 +277,24 @@ TEST(Labelling, ConnectsNothingAcrossBreaksAndEndsTracksThere) {
     SCOPED_TRACE(seed);
     Problem problem = random_problem(seed);
     add_random_breaks(problem, seed + 1);
+    expect_flood_fills_answer(problem);
+  }
+}
+
+TEST(Labelling, ConnectsAcrossAFold) {
+  for (std::uint32_t seed = 0; seed < 1500 && !HasFailure(); ++seed) {
+    SCOPED_TRACE(seed);
+    Problem problem = random_problem(seed);
+    const Coords& cells = problem.grid.cells;
+    const int x = cells.size() - 1;
+    if (x < 1 || cells[x - 1] < 3 || problem.options.track_axis >= x - 1) continue;
+    const Fold fold{2 * cells[x - 1] - 1 - seed % 4, seed / 4 % cells[x], cells[x]};
+    problem.grid.periodic[x] = true;
+    problem.options.connectivity = 1;
+    problem.options.fold = fold;
+    for_each_index(cells, [&](const Coords& cell) {
+      if (fold.repeats(cell[x - 1], cell[x])) problem.kinds[problem.index_of(cell)] = 0;
+    });
     expect_flood_fills_answer(problem);
   }
 }

@@ -26,8 +26,18 @@ class Feed {
 
   // Each of `out` starts at the westmost ghost. What lies outside the grid is left as it is.
   void unpack(std::int64_t first_row, std::span<const Components<float*>> out) {
+    for (const Patch& patch : field_.ghosts) {
+      if (!patch.is_across_fold) copy_ghosts(patch, first_row, out);
+    }
+    unpack_reach(first_row, out);
+    for (const Patch& patch : field_.ghosts) {
+      if (patch.is_across_fold) copy_ghosts(patch, first_row, out);
+    }
+  }
+
+ private:
+  void unpack_reach(std::int64_t first_row, std::span<const Components<float*>> out) {
     const Rect rows{first_row, west_, std::ssize(out), own_.columns + 2 * field_.ghost_width};
-    for (const Patch& patch : field_.ghosts) copy_ghosts(patch, first_row, out);
     const Rect own = reach_.intersect(rows);
     own_rows_.resize(own.rows);
     for (std::int64_t j = 0; j < own.rows; ++j) {
@@ -38,7 +48,6 @@ class Feed {
     for (std::int64_t j = 0; j < own.rows; ++j) unpack_own(own.first_row + j, own_rows_[j]);
   }
 
- private:
   void copy_ghosts(const Patch& patch, std::int64_t first_row,
                    std::span<const Components<float*>> out) const {
     constexpr std::int64_t bytes_ahead = 1024;

@@ -7,16 +7,17 @@
 namespace census {
 namespace {
 
-// Cells of one block that lie in another's ghost layer. Across the seam of a periodic axis, `shift`
-// is added to their columns.
+// Cells of one block that lie in another's ghost layer.
 struct Strip {
   Rect rect;
-  std::int64_t shift = 0;
+  Rect ghosts;  // where they lie for that one, which differs across the seam or the fold
+  bool is_across_fold = false;  // They then come in reverse order.
 };
 
 // A message has a patch for each snapshot and strip. Each is this, and then u and v.
 struct PatchHeader {
-  std::int64_t snapshot = 0;
+  std::int32_t snapshot = 0;  // of those of the box
+  std::int32_t is_across_fold = 0;
   Rect rect;
 };
 
@@ -37,8 +38,54 @@ void add_strips(const bw::Decomposition& decomposition, bw::BlockId from, bw::Bl
     wanted.lower[x_axis] -= shift;
     wanted.upper[x_axis] -= shift;
     const bw::Box common = owned.intersect(wanted);
-    if (common.cells() > 0 && (shift != 0 || (from != to && !only_seam)))
-      strips.push_back({Rect::of(common), shift});
+    if (common.cells() > 0 && (shift != 0 || (from != to && !only_seam))) {
+      strips.push_back({Rect::of(common), Rect::of(common)});
+      strips.back().ghosts.first_column += shift;
+    }
+  }
+}
+
+// A block also gets its own points as ghosts, where they repeat others.
+void add_strips_across(const bw::Fold& fold, const bw::Decomposition& decomposition,
+                       bw::BlockId from, bw::BlockId to, std::vector<Strip>& strips) {
+  const Rect owned = Rect::of(decomposition.bounds(from));
+  for (const bw::Fold::Part& part :
+       fold.repeats_in(Rect::of(decomposition.ghost_bounds(to)).box())) {
+    const bw::Box common = part.cells.intersect(owned.box());
+    if (common.cells() == 0) continue;
+    const auto lower = [&](int axis) {
+      return part.points.lower[axis] + part.cells.upper[axis] - common.upper[axis];
+    };
+    const bw::Coords shape = common.shape();
+    strips.push_back({{common.lower[0], common.lower[1], shape[0], shape[1]},
+                      {lower(0), lower(1), shape[0], shape[1]},
+                      true});
+  }
+}
+
+// Adds the blocks that need any cell of `from` across the fold.
+void add_targets_across(const bw::Fold& fold, const bw::Decomposition& decomposition,
+                        bw::BlockId from, std::vector<bw::BlockId>& targets) {
+  const bw::Grid& grid = decomposition.grid();
+  const std::int64_t first_twin_row = fold.row_sum + 1 - decomposition.bounds(from).upper[y_axis];
+  bw::Coords at = decomposition.position(from);
+  for (at[y_axis] = grid.blocks[y_axis]; at[y_axis]-- > 0;) {
+    for (at[x_axis] = 0; at[x_axis] < grid.blocks[x_axis]; ++at[x_axis]) {
+      const bw::BlockId to = decomposition.block_at(at);
+      if (decomposition.ghost_bounds(to).upper[y_axis] <= first_twin_row) return;
+      std::vector<Strip> strips;
+      add_strips_across(fold, decomposition, from, to, strips);
+      if (!strips.empty()) targets.push_back(to);
+    }
+  }
+}
+
+void reverse_each_level(const bw::Box& box, const RectCopy& copy) {
+  using Cell = std::array<std::byte, sizeof(float)>;  // A message need not be aligned.
+  for (std::byte* const component : copy.out) {
+    auto* level = reinterpret_cast<Cell*>(component);
+    for (std::int64_t k = 0; k < box.shape()[depth_axis]; ++k, level += copy.rect.cells())
+      std::reverse(level, level + copy.rect.cells());
   }
 }
 
@@ -61,7 +108,8 @@ std::vector<std::int64_t> positions_near(const bw::Decomposition& decomposition,
 
 }  // namespace
 
-bw::Links ghost_links(const bw::Decomposition& decomposition, bool only_seam) {
+bw::Links ghost_links(const bw::Decomposition& decomposition, const GhostRoutes& routes) {
+  const bool only_seam = routes.only_seam;
   const bw::Grid& grid = decomposition.grid();
   std::array<std::vector<std::vector<std::int64_t>>, bw::max_axes> near;
   for (const Axis axis : {y_axis, x_axis}) {
@@ -82,13 +130,15 @@ bw::Links ghost_links(const bw::Decomposition& decomposition, bool only_seam) {
               if (only_seam) add_strips(decomposition, block, to, only_seam, strips);
               return only_seam && strips.empty();
             });
+            if (routes.fold) add_targets_across(*routes.fold, decomposition, block, targets);
             return targets;
           }};
 }
 
 void send_ghosts(const bw::Box& box,
-                 const std::function<std::unique_ptr<Reader>(std::int64_t)>& open, bool only_seam,
-                 const bw::Block& block, bw::Outbox<GhostMessage>& outbox) {
+                 const std::function<std::unique_ptr<Reader>(std::int64_t)>& open,
+                 const GhostRoutes& routes, const bw::Block& block,
+                 bw::Outbox<GhostMessage>& outbox) {
   if (box.cells() == 0) return;
   const std::int64_t snapshots = box.shape()[time_axis];
   const auto patch_bytes = [&](const Strip& strip) {
@@ -99,7 +149,8 @@ void send_ghosts(const bw::Box& box,
   strips.reserve(outbox.links().size());
   places.reserve(outbox.links().size());
   for (const bw::BlockId to : outbox.links()) {
-    add_strips(block.decomposition(), block.id(), to, only_seam, strips);
+    add_strips(block.decomposition(), block.id(), to, routes.only_seam, strips);
+    if (routes.fold) add_strips_across(*routes.fold, block.decomposition(), block.id(), to, strips);
     const std::span added = std::span(strips).subspan(places.size());
     if (added.empty()) continue;
     std::size_t bytes = 0;
@@ -112,14 +163,17 @@ void send_ghosts(const bw::Box& box,
   for (std::int64_t t = box.lower[time_axis]; t < box.upper[time_axis]; ++t) {
     std::vector<RectCopy> copies(strips.size());
     for (std::size_t i = 0; i < strips.size(); ++i) {
-      PatchHeader header{t, strips[i].rect};
-      header.rect.first_column += strips[i].shift;
+      const PatchHeader header{static_cast<std::int32_t>(t - box.lower[time_axis]),
+                               strips[i].is_across_fold ? 1 : 0, strips[i].ghosts};
       std::memcpy(places[i], &header, sizeof header);
       std::byte* const u = places[i] + sizeof header;
       copies[i] = {strips[i].rect, {u, u + component_bytes(box, header.rect)}};
       places[i] += patch_bytes(strips[i]);
     }
     copy_rects(*open(t), box, copies);
+    for (std::size_t i = 0; i < strips.size(); ++i) {
+      if (strips[i].is_across_fold) reverse_each_level(box, copies[i]);
+    }
   }
 }
 
@@ -133,7 +187,8 @@ std::vector<std::vector<Patch>> receive_ghosts(const bw::Box& box, bw::Inbox<Gho
       std::memcpy(&header, next, sizeof header);
       const std::byte* const u = next + sizeof header;
       const std::size_t bytes = component_bytes(box, header.rect);
-      snapshots.at(header.snapshot - box.lower[time_axis]).push_back({header.rect, {u, u + bytes}});
+      snapshots.at(header.snapshot)
+          .push_back({header.rect, {u, u + bytes}, header.is_across_fold != 0});
       next = u + 2 * bytes;
     }
   }

@@ -15,19 +15,25 @@ namespace census {
 struct Patch {
   Rect rect;                           // across the seam, its columns lie outside the grid
   Components<const std::byte*> cells;  // floats in C order, inside a message
+  bool is_across_fold = false;  // It then replaces whatever else the block has of those points.
 };
 
 using GhostMessage = std::span<const std::byte>;
 
-// Links each block to those whose ghost layers hold any of its cells. Blocks whose readers have a
-// margin need `only_seam`.
-bw::Links ghost_links(const bw::Decomposition& decomposition, bool only_seam);
+struct GhostRoutes {
+  bool only_seam = false;  // and the fold, for blocks whose readers have a margin
+  std::optional<bw::Fold> fold{};
+};
+
+// Links each block to those whose ghost layers hold any of its cells.
+bw::Links ghost_links(const bw::Decomposition& decomposition, const GhostRoutes& routes);
 
 // Sends the cells of `box` that lie in the ghost layers of others. It is as wide as the block, and
 // `open` gives a reader for each of its snapshots.
 void send_ghosts(const bw::Box& box,
-                 const std::function<std::unique_ptr<Reader>(std::int64_t)>& open, bool only_seam,
-                 const bw::Block& block, bw::Outbox<GhostMessage>& outbox);
+                 const std::function<std::unique_ptr<Reader>(std::int64_t)>& open,
+                 const GhostRoutes& routes, const bw::Block& block,
+                 bw::Outbox<GhostMessage>& outbox);
 
 // The patches of each snapshot of the same `box`. They are valid while the inbox is.
 std::vector<std::vector<Patch>> receive_ghosts(const bw::Box& box, bw::Inbox<GhostMessage>& inbox);

@@ -23,6 +23,8 @@ class Sweep {
     std::copy_n(&geometry.ax[field.bounds.lower[x_axis]], columns_, ax_);
     std::fill(ax_ + columns_, ax_ + groups_ * lanes, undefined);
     if (geometry.axes.curvilinear) metrics_ = geometry.axes.curvilinear->metrics(field.bounds);
+    if (const auto fold = geometry.axes.fold(); fold && metrics_)
+      end_at(*fold, *metrics_, field.bounds.lower[x_axis]);
   }
 
   Slice slice(std::int64_t level) {
@@ -34,8 +36,10 @@ class Sweep {
       limit = ceiling(moments);
     };
     smoother_.sweep(level, [&](std::int64_t row, const Rows& u, const Rows& v) {
+      if (row > last_row_) return;
       CandidateCursor& out = bands_.start_row(row);
-      metrics_ ? okubo_weiss_row(u, v, metrics_->at(row, 0), columns_, limit, pending_, out)
+      metrics_ ? okubo_weiss_row(u, v, row == last_row_ ? last_metrics_ : metrics_->at(row, 0),
+                                 columns_, limit, pending_, out)
                : okubo_weiss_row(u, v, row_metric(row), columns_, limit, pending_, out);
       if (pending_.count >= cells_between_ceilings) take_moments();
     });
@@ -45,6 +49,21 @@ class Sweep {
 
  private:
   static constexpr std::int64_t cells_between_ceilings = 2048;
+
+  // W is undefined at the points that the fold repeats, so that no cell counts twice.
+  void end_at(const bw::Fold& fold, const bw::CurvilinearGrid::Metrics& metrics,
+              std::int64_t west) {
+    last_row_ = fold.last_row() - first_row_;
+    if (last_row_ < 0 || last_row_ >= rows_) return;
+    last_metrics_ = metrics.at(last_row_, 0);
+    last_gradient_.resize(groups_ * lanes, undefined);
+    for (std::int64_t i = 0; i < columns_; ++i) {
+      if (!fold.repeats(fold.last_row(), west + i))
+        last_gradient_[i] = last_metrics_.gradient[0][i];
+    }
+    last_metrics_.gradient[0] = last_gradient_.data();
+    last_metrics_.row_bytes = 0;  // No row follows.
+  }
 
   RowMetric row_metric(std::int64_t row) const {
     return {ax_, geometry_.ay[first_row_ + row], geometry_.cy[first_row_ + row]};
@@ -68,6 +87,9 @@ class Sweep {
   std::int64_t columns_;
   std::int64_t groups_ = divide_up(columns_, lanes);
   std::optional<bw::CurvilinearGrid::Metrics> metrics_;
+  std::int64_t last_row_ = INT64_MAX;  // before a fold, counted from the block's first
+  bw::CurvilinearGrid::Metrics last_metrics_{};
+  std::vector<float> last_gradient_;
   Scratch<float> rows_of_floats_ =
       Scratch<float>((3 * groups_ + 2) * lanes + cells_between_ceilings);
   float* ax_ = aligned(rows_of_floats_.data());

@@ -1,11 +1,20 @@
 #include "census/analysis/smoother.hpp"
 
 namespace census {
+namespace {
+
+// Beyond a fold, all rows come again.
+std::int64_t rows_with_values(const Axes& axes) {
+  const std::optional<bw::Fold> fold = axes.fold();
+  return fold ? fold->row_sum + 1 : std::ssize(axes.y.values);
+}
+
+}  // namespace
 
 Smoother::Smoother(const Field& field, const Geometry& geometry, std::int64_t passes,
                    std::int64_t lead, bool zero_is_land)
     : field_(field),
-      grid_rows_(std::ssize(geometry.ay)),
+      grid_rows_(rows_with_values(geometry.axes)),
       passes_(passes),
       reach_(passes + lead),
       land_(field.unpacked ? Land::marked

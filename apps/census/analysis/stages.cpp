@@ -79,9 +79,10 @@ Batch::Batch(Source& source, const bw::Box& box, bool zero_is_land, Extremes& ex
   source.release(box);
 }
 
-void Batch::send(const bw::Block& block, bw::Outbox<GhostMessage>& outbox) const {
+void Batch::send(const GhostRoutes& routes, const bw::Block& block,
+                 bw::Outbox<GhostMessage>& outbox) const {
   const auto open = [this](std::int64_t) { return std::make_unique<BatchReader>(box_, values_); };
-  send_ghosts(box_, open, false, block, outbox);
+  send_ghosts(box_, open, routes, block, outbox);
 }
 
 void Batch::smooth(bw::Inbox<GhostMessage>& inbox, const Stages& stages, const Geometry& geometry) {

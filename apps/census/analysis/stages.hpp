@@ -29,7 +29,8 @@ class Batch {
   // `box` may be empty. Adds to `extremes`, as Reader::look_for_lost_land does.
   Batch(Source& source, const bw::Box& box, bool zero_is_land, Extremes& extremes);
 
-  void send(const bw::Block& block, bw::Outbox<GhostMessage>& outbox) const;
+  void send(const GhostRoutes& routes, const bw::Block& block,
+            bw::Outbox<GhostMessage>& outbox) const;
   void smooth(bw::Inbox<GhostMessage>& inbox, const Stages& stages, const Geometry& geometry);
 
   // The remaining passes, and W: the slices of each snapshot.

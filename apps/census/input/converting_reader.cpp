@@ -67,6 +67,22 @@ void ConvertingReader::apply_mask(const Rect& row, float* cells) {
   mark_masked(mask_.data(), row.columns, cells);
 }
 
+std::vector<float> ConvertingReader::heights_out_of_reach(const Rect& row) const {
+  const auto unpack = [&](const bw::Variable& variable, const bw::Box& box, auto* out) {
+    ModelRows rows(model_, variable);
+    rows.select(box);
+    rows.unpack(row.first_row, row.first_column, row.columns, out);
+  };
+  std::vector<float> heights(row.columns + lanes);
+  unpack(model_.fields[0].values, slice_of(row, snapshot_, level_), heights.data());
+  heights.resize(row.columns);
+  if (!model_.mask) return heights;
+  std::vector<double> mask(row.columns);
+  unpack(*model_.mask, slice_of(row, 0, level_of(*model_.mask)), mask.data());
+  mark_masked(mask.data(), row.columns, heights.data());
+  return heights;
+}
+
 void ConvertingReader::select(std::int64_t level) {
   level_ = level;
   next_ = {};
@@ -74,8 +90,8 @@ void ConvertingReader::select(std::int64_t level) {
   for (std::size_t c = 0; c < fields_.size(); ++c)
     fields_[c].select(model_.cells_read(c, slice), watch_.range_of(c, level));
   if (!mask_rows_ || !model_.mask) return;
-  mask_rows_->select(slice_of(model_.has_heights() ? reach_.widened(1) : reach_, 0,
-                              model_.mask->shape()[depth_axis] > 1 ? level : 0));
+  mask_rows_->select(
+      slice_of(model_.has_heights() ? reach_.widened(1) : reach_, 0, level_of(*model_.mask)));
 }
 
 void ConvertingReader::convert_next(const Rect& row, float* u, float* v) {

@@ -32,9 +32,14 @@ class ConvertingReader : public Reader {
   }
   // Applies --mask, if it was given, to a rectangle of one row.
   void apply_mask(const Rect& row, float* cells);
+  // The stored heights of any rectangle of one row, with --mask applied. It is slow.
+  std::vector<float> heights_out_of_reach(const Rect& row) const;
 
  private:
   void select(std::int64_t level);
+  std::int64_t level_of(const bw::Variable& mask) const {
+    return mask.shape()[depth_axis] > 1 ? level_ : 0;
+  }
   void convert_next(const Rect& row, float* u, float* v);
 
   const ModelGrid& model_;

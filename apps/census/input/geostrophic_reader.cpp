@@ -55,6 +55,7 @@ class GeostrophicReader : public ConvertingReader {
     float* const cells = heights_.rows[2] - 1;
     rows_of(0).unpack(wide.first_row, wide.first_column, wide.columns, cells);
     apply_mask(wide, cells);
+    if (fold_ && wide.first_row >= fold_->last_row()) copy_from_twins(*fold_, wide, cells);
     to_metres(cells + 1, wide.columns - 2, model().fields[0].scale, model().zero_is_land);
     for (const auto& [rect, metrics] : stretches_) {
       const Rect part = rect.intersect(wide);  // A patch for a neighbor is narrower than the reach.
@@ -66,7 +67,19 @@ class GeostrophicReader : public ConvertingReader {
     }
   }
 
+  void copy_from_twins(const bw::Fold& fold, const Rect& wide, float* cells) const {
+    const std::optional<bw::CurvilinearGrid>& grid = model().axes.curvilinear;
+    for (const bw::Fold::Part& part : fold.repeats_in(wide.box())) {
+      const bw::Box& twins = part.cells;
+      std::vector<float> heights =
+          heights_out_of_reach({twins.lower[0], twins.lower[1], 1, twins.cells()});
+      if (grid) mark_unusable(grid->metrics(twins).usable, twins.cells(), heights.data());
+      std::ranges::reverse_copy(heights, cells + (part.points.lower[1] - wide.first_column));
+    }
+  }
+
   const HeightGeometry& geometry_;
+  std::optional<bw::Fold> fold_ = model().axes.fold();
   ScratchRows<3> heights_;  // They are in metres, and undefined on land and off the grid.
   // On a curvilinear grid: the factors within reach, and the metrics in and around that.
   bw::CurvilinearGrid::Numbers factors_{};

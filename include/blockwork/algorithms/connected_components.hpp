@@ -16,6 +16,7 @@
 // depends only on the blocks and the options, and never on machines or faults.
 
 #include <blockwork/algorithms/runs.hpp>
+#include <blockwork/fold.hpp>
 #include <blockwork/io/sparse_array.hpp>
 #include <blockwork/job.hpp>
 
@@ -44,6 +45,9 @@ struct ComponentOptions {
   // coordinate has a hole. Nothing connects across a break, not even through a corner. On the track
   // axis, every track ends before one: gaps_in_time of io/calendar.hpp finds those.
   std::array<std::vector<std::int64_t>, max_axes> breaks{};
+  // Regions also connect across this fold of the last two axes, which needs a connectivity of 1.
+  // Leave out the points that it repeats, or they are counted twice.
+  std::optional<Fold> fold{};
 };
 
 inline constexpr std::int64_t no_label = -1;

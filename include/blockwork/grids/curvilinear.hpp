@@ -5,6 +5,7 @@
 
 #include <array>
 #include <blockwork/array.hpp>
+#include <blockwork/fold.hpp>
 #include <blockwork/grids/staggering.hpp>
 #include <functional>
 #include <memory>
@@ -54,7 +55,8 @@ struct Coordinates2D {
 // std::invalid_argument if it has fewer than two axes, and passes on what reading throws.
 class CurvilinearGrid {
  public:
-  // `points` are the cells' own. This reads only their first and last few columns, to find a seam.
+  // `points` are the cells' own. This reads only their outermost columns and last rows, to find a
+  // seam and a fold.
   explicit CurvilinearGrid(Coordinates2D points);
 
   // `points` are those of a staggered u, for a model that writes no others. Unless they close
@@ -66,7 +68,9 @@ class CurvilinearGrid {
   // `first_column()` of the model's arrays.
   std::int64_t columns() const;
   std::int64_t first_column() const;
-  bool periodic() const;  // along its rows; the north fold of a tripolar grid is an edge
+  bool periodic() const;  // along its rows
+  // Of a tripolar grid. The geometry of its last cells takes in their neighbors across the fold.
+  const std::optional<Fold>& fold() const;
   bool spherical() const;
 
   // Replaces components that point toward rising columns and rows with new arrays of east and north

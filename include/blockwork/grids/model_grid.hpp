@@ -115,6 +115,7 @@ struct ModelAxes {
 
   Coords shape() const;
   bool periodic() const { return curvilinear ? curvilinear->periodic() : x_is_closed; }  // in x
+  std::optional<Fold> fold() const { return curvilinear ? curvilinear->fold() : std::nullopt; }
   // Where a field or the mask has the values of a box, which may reach outside the grid. Columns
   // wrap if it is periodic, and what the variable lacks is left out.
   std::vector<StoredPart> stored_parts(const Variable& variable, const Box& cells) const;

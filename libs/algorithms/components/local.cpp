@@ -3,6 +3,7 @@
 #include <blockwork/algorithms/disjoint_sets.hpp>
 #include <blockwork/detail/divisor.hpp>
 
+#include "algorithms/components/fold_sides.hpp"
 #include "algorithms/components/overlaps.hpp"
 #include "algorithms/components/zones.hpp"
 
@@ -130,6 +131,17 @@ class SideFinder {
     }
   }
 
+  // The same for a side across the fold, which has its runs already. Call it after add().
+  void adopt(Side side, bool is_exit, std::span<const std::uint32_t> set_of,
+             std::vector<bool>& on_border) {
+    if (side.runs.empty()) return;
+    for (LabelRun& run : side.runs) {
+      run.component = set_of[run.component];
+      on_border[run.component] = true;
+    }
+    targets_.push_back({0, is_exit, layout_, std::move(side)});
+  }
+
   // Numbers the ports. `component_of` takes the runs' present numbers to their final ones.
   void finish(std::span<const std::uint32_t> component_of, LocalComponents& result) {
     std::vector<std::uint32_t> port_of(result.part.components.size(), none);
@@ -206,6 +218,35 @@ class SideFinder {
   unsigned faces_ = 0;  // those of any target
 };
 
+// Ports of a neighbor's exit, each with one of ours that it touches.
+using PortPairs = std::vector<std::pair<std::uint32_t, std::uint32_t>>;
+
+PortPairs pairs_across_step(Runs theirs, std::uint32_t their_ports, const Side& ours,
+                            const Box& snapshot_box, const Settings& settings) {
+  const Step& step = settings.directions[ours.border.direction];
+  const RunLayout layout(border_box(snapshot_box, step, -1));
+  const Zones zones(layout, settings);
+  const std::vector their_zones = zones.of_components(theirs, their_ports);
+  const std::vector our_zones = zones.of_components(ours.runs, ours.components.size());
+  PortPairs pairs;
+  pairs.reserve(ours.runs.size());
+  for (const RowShift& shift : RowShifts(layout, settings.options.connectivity - step.axes)) {
+    for_each_neighbor(theirs, shift, ours.runs, false, [&](std::uint32_t their, std::uint32_t our) {
+      if (!zones.is_single() && their_zones[their] != our_zones[our]) return;
+      if (pairs.empty() || pairs.back() != std::pair(their, our)) pairs.emplace_back(their, our);
+    });
+  }
+  return pairs;
+}
+
+PortPairs pairs_across_fold(Runs theirs, const Side& ours) {
+  PortPairs pairs;
+  for_each_neighbor(
+      theirs, RowShift(), ours.runs, false,
+      [&](std::uint32_t their, std::uint32_t our) { pairs.emplace_back(their, our); });
+  return pairs;
+}
+
 }  // namespace
 
 Box border_box(Box box, const Step& step, int sign) {
@@ -233,6 +274,9 @@ LocalComponents label_runs(std::span<LabelRun> runs, const RunLayout& layout, Bl
   std::vector<bool> on_border(sets.sets);
   SideFinder sides(layout, block, settings);
   sides.add(runs, sets.set_of, on_border);
+  FoldSides on_fold = find_fold_sides(runs, layout, block, settings);
+  for (Side& exit : on_fold.exits) sides.adopt(std::move(exit), true, sets.set_of, on_border);
+  sides.adopt(std::move(on_fold.entry), false, sets.set_of, on_border);
 
   std::vector<std::uint32_t> component_of(sets.sets, none);
   std::uint32_t kept = 0;
@@ -252,19 +296,9 @@ LocalComponents label_runs(std::span<LabelRun> runs, const RunLayout& layout, Bl
 
 std::vector<Entry::Contact> find_contacts(Runs theirs, std::uint32_t their_ports, const Side& ours,
                                           const Box& snapshot_box, const Settings& settings) {
-  const Step& step = settings.directions[ours.border.direction];
-  const RunLayout layout(border_box(snapshot_box, step, -1));
-  const Zones zones(layout, settings);
-  const std::vector their_zones = zones.of_components(theirs, their_ports);
-  const std::vector our_zones = zones.of_components(ours.runs, ours.components.size());
-  std::vector<std::pair<std::uint32_t, std::uint32_t>> pairs;
-  pairs.reserve(ours.runs.size());
-  for (const RowShift& shift : RowShifts(layout, settings.options.connectivity - step.axes)) {
-    for_each_neighbor(theirs, shift, ours.runs, false, [&](std::uint32_t their, std::uint32_t our) {
-      if (!zones.is_single() && their_zones[their] != our_zones[our]) return;
-      if (pairs.empty() || pairs.back() != std::pair(their, our)) pairs.emplace_back(their, our);
-    });
-  }
+  PortPairs pairs = crosses_fold(ours.border, settings)
+                        ? pairs_across_fold(theirs, ours)
+                        : pairs_across_step(theirs, their_ports, ours, snapshot_box, settings);
   std::ranges::sort(pairs);  // so that every processor lists the same contacts
   std::vector<Entry::Contact> contacts;
   contacts.reserve(usual_count);

@@ -5,11 +5,21 @@
 namespace bw::components {
 namespace {
 
+void check_fold(const Grid& grid, const Fold& fold, const ComponentOptions& options) {
+  const int x = grid.cells.size() - 1;
+  if (x < 1 || fold.columns != grid.cells[x] || fold.row_sum < 1 ||
+      fold.last_row() >= grid.cells[x - 1] || options.track_axis >= x - 1) {
+    throw BadInput("the fold does not fit the last two axes of the grid");
+  }
+  if (options.connectivity != 1) throw BadInput("a fold needs a connectivity of 1");
+}
+
 void check(const Decomposition& decomposition, const ComponentOptions& options) {
   const Grid& grid = decomposition.grid();
   if (options.connectivity < 1) {
     throw BadInput(fmt::format("connectivity must be 1 or more, not {}", options.connectivity));
   }
+  if (options.fold) check_fold(grid, *options.fold, options);
   if (options.ways < 2) throw BadInput("labelling needs `ways` of 2 or more");
   if (const std::optional<int> axis = options.track_axis) {
     if (*axis < 0 || *axis >= decomposition.axes()) {

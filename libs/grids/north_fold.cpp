@@ -1,0 +1,92 @@
+#include "grids/north_fold.hpp"
+
+#include <set>
+
+#include "grids/cell_positions.hpp"
+
+namespace bw::grids {
+namespace {
+
+// NEMO's newer versions may keep two rows beyond the one on the fold.
+constexpr std::int64_t max_repeated_rows = 2;
+constexpr std::int64_t sampled_columns = 32;
+
+double distance_squared(const Position& a, const Position& b) {
+  const Position between = difference(a, b);
+  return dot(between, between);
+}
+
+// Where a fold would run: along a row, or half a step beyond it.
+class Line {
+ public:
+  Line(std::span<const Position> before, std::span<const Position> row, std::int64_t row_sum)
+      : row_sum_(row_sum), columns_(std::ssize(row)) {
+    const double beyond = row_sum % 2 == 0 ? 0 : 0.5;
+    for (std::int64_t i = 0; i < columns_; ++i) {
+      const Position step = difference(row[i], before[i]);
+      steps_squared_.push_back(dot(step, step));
+      Position& point = points_.emplace_back(row[i]);
+      for (int k = 0; k < 3; ++k) point[k] += beyond * step[k];
+    }
+  }
+
+  // The one whose twins meet, if the line runs back along itself.
+  std::optional<Fold> fold() const {
+    std::set<std::int64_t> sums;
+    for (std::int64_t sample = 0; sample < sampled_columns; ++sample) {
+      const std::int64_t column = sample * columns_ / sampled_columns;
+      if (const auto other = nearest_to(column)) sums.insert((column + *other) % columns_);
+    }
+    for (const std::int64_t sum : sums) {
+      const Fold fold{row_sum_, 2 * sum > columns_ ? sum - columns_ : sum, columns_};
+      std::int64_t met = 0;
+      for (std::int64_t i = 0; i < columns_; ++i) met += meet(i, fold.twin_column(i)) ? 1 : 0;
+      if (4 * met >= columns_) return fold;
+    }
+    return std::nullopt;
+  }
+
+ private:
+  std::optional<std::int64_t> nearest_to(std::int64_t column) const {
+    std::optional<std::int64_t> nearest;
+    double least = INFINITY;
+    for (std::int64_t other = 0; other < columns_; ++other) {
+      const double distance = distance_squared(points_[column], points_[other]);
+      if (other == column || !(distance < least)) continue;
+      least = distance;
+      nearest = other;
+    }
+    return nearest;
+  }
+
+  bool meet(std::int64_t column, std::int64_t twin) const {
+    const double gap = 16 * distance_squared(points_[column], points_[twin]);
+    return twin != column && gap < steps_squared_[column] &&
+           gap < distance_squared(points_[(column + 1) % columns_], points_[column]);
+  }
+
+  std::int64_t row_sum_;
+  std::int64_t columns_;
+  std::vector<Position> points_;
+  std::vector<double> steps_squared_;  // from the row before
+};
+
+}  // namespace
+
+std::optional<Fold> find_fold(
+    std::int64_t rows, std::int64_t columns,
+    const std::function<std::vector<Position>(const Box&)>& positions_of) {
+  const std::int64_t south = std::max<std::int64_t>(rows - max_repeated_rows - 2, 0);
+  std::vector<Position> positions = positions_of({{south, 0}, {rows, columns}});
+  // A regular grid's last row may close up at the pole, which is no fold.
+  std::ranges::replace_if(positions, std::not_fn(is_usable), Position{NAN, NAN, NAN});
+  const auto row = [&](std::int64_t j) {
+    return std::span(positions).subspan((j - south) * columns, columns);
+  };
+  for (std::int64_t row_sum = 2 * (south + 1); row_sum < 2 * rows; ++row_sum) {
+    if (auto fold = Line(row(row_sum / 2 - 1), row(row_sum / 2), row_sum).fold()) return fold;
+  }
+  return std::nullopt;
+}
+
+}  // namespace bw::grids
