@@ -43,12 +43,14 @@ struct Arrival {
   bool took_part = false;  // in this launch or an earlier one, it saw the run before that ended
 };
 
-// A staged piece of this record's result is lost, or its only holder is, so the job must run again.
+// A staged piece of this record's result is lost, or its holders are, so the job must run again.
 struct VoidResult : JobFailed {
   VoidResult(const Record& record, bool keeps_commit)
-      : JobFailed(keeps_commit ? "the only machine with the result is gone"
-                               : "a staged piece of the output is missing or damaged"),
-        keeps_commit(keeps_commit),
+      : JobFailed(!keeps_commit ? "a staged piece of the output is missing or damaged"
+                  : record.outcome->log.holders.size() == 1
+                      ? "the only machine with the result is gone"
+                      : "the machines with the result, or with a part of it, are gone"),
+        keeps_commit(keeps_commit && record.commit),
         run(record.run),
         epoch(record.view->epoch) {}
 
@@ -64,7 +66,7 @@ struct VoidResult : JobFailed {
 std::string await_publication(const Outputs& outputs, const Record& record, Registers& registers,
                               bool took_part, bool is_resume = false,
                               const std::function<void()>& if_abandoned = {},
-                              Machines* machines = nullptr);
+                              Machines* machines = nullptr, bool needs_no_holder = false);
 
 // Whether a resume without the holder of this record's result may give that up, or has done so.
 bool may_go_back_to_commit(const Record& record, const LedgerPlace& place,

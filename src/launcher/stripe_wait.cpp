@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "launcher/stripe_server.hpp"
+#include "protocol/publishing/publisher.hpp"
 #include "storage/ledger/registers.hpp"
 
 namespace bw {
@@ -38,11 +39,13 @@ void StripeWait::on_absent(const OutputPiece& piece) {
                     holders));
   }
   if (now - awaited_since_ < job_.setup.settings.timeouts.stripe_holders_timeout()) return;
-  throw JobFailed(fmt::format(
+  const std::string why = fmt::format(
       "the job has finished, but a part of its output has not come from {}. To write the output, "
       "run this on all of the job's machines together: {}. If that part is lost, compute the job "
       "again with: {}",
-      holders, job_.resume_command(), job_.resume_command(/*drops_commit=*/true)));
+      holders, job_.resume_command(), job_.resume_command(/*drops_commit=*/true));
+  if (job_.setup.settings.on_loss == OnLoss::redo) throw StripeLost(why);
+  throw JobFailed(why);
 }
 
 }  // namespace bw

@@ -81,7 +81,7 @@ class Trial:
                                                   self.variant],
                                          commits=f"--commit {self.random.choice(['auto', 7, 40])}")
             self.recorder.job("audit", 30, ITERATIONS, self.variant)
-        self.cluster.build(load, self.machine_count, f"--recovery {self.recovery}").start().status()
+        self.cluster.build(load, self.machine_count, f"--recovery {self.recovery} --on-loss wait").start().status()
         if self.variant != "census":
             self.cluster.release()
 

@@ -82,7 +82,8 @@ class Cluster:
         self.network = Network(jobs.folder / "disk")
         self.dir = self.network.mount_point / "job"
         self.machines = {}
-        self._committed = 0
+        self._committed = (0, 0)  # the lineage, and its round
+        self.lineages_allowed = 0  # besides the first
 
     def build(self, load, machines=3, options=""):
         self.load = load
@@ -115,7 +116,7 @@ class Cluster:
                               capture_output=True, timeout=TIMEOUT_SECONDS)
 
     def status(self):
-        """None while the ledger does not answer. Checks that no commit is ever taken back."""
+        """None while the ledger does not answer. Checks that no commit is taken back unexpectedly."""
         if not (self.observer.disk / "job").exists():
             described = wait_until(lambda: next((m for m in self if (m.dir / "job.json").exists()),
                                                 None), "a node to start")
@@ -127,18 +128,15 @@ class Cluster:
         if not status["ledger_answers"]:
             return None
         assert status["state"] != "failed", status
-        if self._committed is None:  # after a restart, until the old commit is seen to be gone
-            self._committed = None if status["missing_blocks"] else 0
-        else:
-            assert (status["committed_round"] or 0) >= self._committed, status
-            self._committed = status["committed_round"] or 0
+        committed = status["lineage"], status["committed_round"] or 0
+        assert committed >= self._committed and status["lineage"] <= self.lineages_allowed, status
+        self._committed = committed
         return status
 
     def restart(self):
         """The operator's choice to load the input again. False if the job is not paused."""
         restarted = self.command_on(self.observer, "restart").returncode == 0
-        if restarted:
-            self._committed = None
+        self.lineages_allowed += restarted
         return restarted
 
     def wait_for(self, condition, advance=False):

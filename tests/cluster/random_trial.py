@@ -57,7 +57,7 @@ class RandomTrial:
         choice, load = self.random.choice, self.draw_load()
         self.counts[f"jobs: {type(load).__name__.lower()}"] += 1
         self.cluster.build(load, self.random.randint(3, 5),
-                           f"--recovery {choice(['replay', 'replay', 'rollback'])}").start()
+                           f"--recovery {choice(['replay', 'replay', 'rollback'])} --on-loss wait").start()
         self.cluster.status()
 
     def strike(self, status):

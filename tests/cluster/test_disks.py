@@ -46,7 +46,7 @@ def test_a_machine_returns_with_a_bad_disk_and_is_made_a_holder_again(cluster, l
 
 
 def test_a_pause_names_the_blocks_and_ends_when_a_copy_returns(cluster, load):
-    cluster.build(load).start().wait_for_commit()
+    cluster.build(load, options="--on-loss wait").start().wait_for_commit()
     holders = cluster.holders(usual=[*cluster][1:])
     survivor, = set(cluster) - set(holders)
     status = lose_all_but(cluster, survivor)
@@ -64,7 +64,7 @@ def test_a_pause_names_the_blocks_and_ends_when_a_copy_returns(cluster, load):
 
 
 def test_a_copy_returns_on_a_full_disk(cluster, drill):
-    m0, m1, _ = cluster.build(drill).start()
+    m0, m1, _ = cluster.build(drill, options="--on-loss wait").start()
     cluster.wait_for_commit()
     lose_all_but(cluster, m0)
     m1.host.fill_disk()
@@ -74,7 +74,7 @@ def test_a_copy_returns_on_a_full_disk(cluster, drill):
 
 
 def test_bad_copies_do_not_end_a_pause_but_the_operator_can(cluster, load):
-    m0, m1, m2 = cluster.build(load).start()
+    m0, m1, m2 = cluster.build(load, options="--on-loss wait").start()
     old_round = cluster.wait_for_commit()["committed_round"]
     go_back = disks.back_up(m1.store)
     cluster.wait_for_commit()
@@ -128,7 +128,7 @@ def test_a_very_slow_disk(cluster, load):
 
 
 def test_a_pause_ends_when_a_disk_is_moved_to_another_machine(cluster, drill):
-    m0, m1, m2 = cluster.build(drill).start()
+    m0, m1, m2 = cluster.build(drill, options="--on-loss wait").start()
     cluster.wait_for_commit()
     lose_all_but(cluster, m0)
     disks.wipe(m2.dir)

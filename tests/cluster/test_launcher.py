@@ -165,7 +165,7 @@ def test_when_all_machines_die_it_says_how_to_resume_but_not_with_other_input(jo
 
 
 def test_lost_copies_pause_the_job_until_the_operator_restarts_it(jobs, probe):
-    job = probe.start(LAYOUT, "--commit 5")
+    job = probe.start(LAYOUT, "--commit 5 --on-loss wait")
     job.wait_for_commit()
     assert blockwork("restart", job.dir).returncode == 2
     job.kill()

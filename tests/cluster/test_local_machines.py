@@ -80,7 +80,7 @@ def test_a_node_dies_before_the_job_has_members(jobs, drill, victim):
 
 
 def test_both_holders_stop_and_the_job_pauses_until_one_goes_on(jobs, load):
-    paced = Paced(jobs, load, "middle")
+    paced = Paced(jobs, load, "middle", "--on-loss wait")
     names = load.holders(paced.job.events, usual=["m0", "m2"])
     first, second = (machine for machine in paced.status["machines"] if machine["name"] in names)
     stop(first)
@@ -95,7 +95,7 @@ def test_both_holders_stop_and_the_job_pauses_until_one_goes_on(jobs, load):
 
 @pytest.mark.parametrize("fault", [wipe_under_it, corrupt_under_it])
 def test_a_death_after_the_other_copy_was_ruined_pauses_the_job(jobs, drill, fault):
-    paced = Paced(jobs, drill, "middle")
+    paced = Paced(jobs, drill, "middle", "--on-loss wait")
     _, m1, _, m3 = paced.status["machines"]
     stop(m1)
     fault(m3)

@@ -314,7 +314,7 @@ def test_no_machine_calls_a_job_done_whose_output_nobody_can_write(cluster):
 
 
 def test_a_job_that_has_lost_both_replicas_pauses_until_one_returns(cluster):
-    writer = writer_of(cluster.build(Writing(cells=(40, 21, 30))).start())
+    writer = writer_of(cluster.build(Writing(cells=(40, 21, 30)), options="--on-loss wait").start())
     advance = cluster.wait_for_commit
     wait_until(lambda: advance() and temporaries_in(writer.home) and advance() and advance(), "a commit with rows")
     coordinator = cluster.coordinator()

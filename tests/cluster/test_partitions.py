@@ -121,7 +121,7 @@ def evictions(cluster):
 
 
 def test_a_partition_that_paused_the_job_evicts_nobody_on_the_other_side_when_it_heals(cluster, drill):
-    machines = list(cluster.build(drill, machines=4).start())
+    machines = list(cluster.build(drill, machines=4, options="--on-loss wait").start())
     cluster.wait_for_commit()
     holders = machines[1 - machines.index(cluster.coordinator()) % 2::2]  # replicas go halfway round
     heal = cluster.network.partition([m.host for m in holders], [*cluster.hosts_besides(*holders), *cluster.etcd.hosts])
@@ -174,7 +174,7 @@ def assert_no_answer_from(machines):
 
 
 def test_the_larger_side_never_reports_without_the_ledger(cluster, load):
-    cluster.build(load).start().wait_for_commit()
+    cluster.build(load, options="--on-loss wait").start().wait_for_commit()
     follower = cluster.follower()
     majority = cluster.holders(usual=[machine for machine in cluster if machine is not follower])
     alone, = set(cluster) - set(majority)

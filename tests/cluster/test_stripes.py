@@ -111,7 +111,7 @@ def test_a_resume_fetches_it_from_the_machines_that_are_left(cluster):
 @pytest.mark.long
 def test_a_resume_without_the_holders_of_a_stripe_names_them_and_loses_nothing(cluster):
     load = Writing(field="-")
-    writer = end_unpublished(cluster.build(load, MACHINES))
+    writer = end_unpublished(cluster.build(load, MACHINES, "--on-loss wait"))
     for machine in cluster:
         machine.kill()
     writer.resume()
@@ -123,7 +123,8 @@ def test_a_resume_without_the_holders_of_a_stripe_names_them_and_loses_nothing(c
 
 
 def test_a_job_that_has_lost_both_holders_of_a_stripe_pauses_until_one_returns(cluster):
-    writer = writer_of(cluster.build(Writing(field="-", cells=(24, 21, 30), rows=5_000), MACHINES).start())
+    load = Writing(field="-", cells=(24, 21, 30), rows=5_000)
+    writer = writer_of(cluster.build(load, MACHINES, "--on-loss wait").start())
     wait_until(lambda: cluster.wait_for_commit()["committed_round"] > 8 and temporaries_in(writer.home), "rows")
     holders = [cluster.machines[note["by"]] for note in cluster.events("stripe") if note["detail"].endswith(" 1")]
     send_signal([pid for machine in holders for pid in machine.node.processes()], signal.SIGSTOP)

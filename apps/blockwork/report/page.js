@@ -9,7 +9,7 @@ const ROWS = [
   {name: "commits", color: "#1a7f4b", events: ["commit"]},
   {name: "moves", color: "#7a4cc2", events: ["move", "move-by-replay"]},
   {name: "recoveries", color: "#c0322b", events: ["replay", "rollback"]},
-  {name: "pauses, ends", color: "#a86500", events: ["pause", "unpause", "stopped", "resumed", "ended"]},
+  {name: "pauses, ends", color: "#a86500", events: ["pause", "unpause", "redo", "reinstate", "stopped", "resumed", "ended"]},
 ];
 const ROUTINE = ["node-started", "round", "checkpoint", "commit", "connection-broke"];
 const RAMP = [[68, 1, 84], [59, 82, 139], [33, 145, 140], [94, 201, 98], [253, 231, 37]];

@@ -182,11 +182,6 @@ bool FailureDetector::is_reached(const PeerState& peer) const {
   return present(peer) && unanswered < context_.timeouts().failure / 2;
 }
 
-std::uint32_t FailureDetector::count_reached(const View& view) const {
-  return std::ranges::count_if(view.sample(),
-                               [&](const Member* member) { return is_reached(of(*member)); });
-}
-
 std::uint32_t FailureDetector::count_heard() const {
   return std::ranges::count_if(peers_, [&](const auto& entry) { return is_reached(entry.second); });
 }

@@ -76,8 +76,7 @@ class FailureDetector {
 
   // Whether the node has sent a heartbeat, and is not silent.
   bool present(const PeerState& peer) const { return peer.heartbeat && !peer.silent_at; }
-  // See CoordinatorStatus::reached and CoordinatorStatus::heard.
-  std::uint32_t count_reached(const View& view) const;
+  // See CoordinatorStatus::heard.
   std::uint32_t count_heard() const;
 
   struct Absences {

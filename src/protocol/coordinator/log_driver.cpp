@@ -13,6 +13,9 @@ namespace {
 constexpr std::size_t min_machines_for_a_spare = 16;
 // A job that slides is to go on through deaths that come faster than its output can be fetched.
 constexpr std::size_t min_sliding_machines_for_a_spare = 8;
+// Each stripe has pieces from all over the job, so the loss of any one costs all the work that has
+// no lasting copy. With this many machines there are too many stripes to trust each to two.
+constexpr std::size_t min_machines_for_a_spare_of_stripes = 64;
 
 std::set<MachineId> partitioned_from_peers(const LogDriver::Choice& choice) {
   std::set<MachineId> partitioned;
@@ -100,8 +103,8 @@ std::vector<MachineId> LogDriver::choose_for_main_log(const Choice& choice) cons
 }
 
 // The replicas of a stripe stay for the same reason, and are on different hosts too. The stripes
-// are spread evenly over the members, and the two replicas of each lie halfway around from each
-// other, so that they share no rack. Machines that have no other role are preferred.
+// are spread evenly over the members, and so are the replicas of each,
+// so that they share no rack. Machines that have no other role are preferred.
 std::vector<MachineId> LogDriver::choose_for_stripe(const Choice& choice) const {
   const ReplicaMap& replicas = choice.replicas;
   const Record& record = choice.cluster.record;
@@ -113,13 +116,15 @@ std::vector<MachineId> LogDriver::choose_for_stripe(const Choice& choice) const 
                       !std::ranges::binary_search(replicas.preferred(), machine),
                       partitioned.contains(machine), std::ranges::any_of(chosen, shares_host)};
   };
+  const std::size_t wanted =
+      choice.cluster.settings.machines >= min_machines_for_a_spare_of_stripes ? 3 : 2;
   // This spares a large job from weighing all machines for each stripe in each decision.
   for (const MachineId machine : replicas_) {
-    if (chosen.size() < 2 && replicas.peer(machine) != nullptr &&
+    if (chosen.size() < wanted && replicas.peer(machine) != nullptr &&
         std::ranges::count(flaws(machine), true) == 0)
       chosen.push_back(machine);
   }
-  if (chosen.size() == 2 && !needs_successor(choice, log_, chosen)) return chosen;
+  if (chosen.size() == wanted && !needs_successor(choice, log_, chosen)) return chosen;
   chosen.clear();
 
   const Hash head = record.commit ? record.commit->log(log_).manifest : Hash();
@@ -128,15 +133,15 @@ std::vector<MachineId> LogDriver::choose_for_stripe(const Choice& choice) const 
   const std::size_t first = 2 + count * (log_.value - 1) / std::max(striping.last(), log_).value;
   const auto drawbacks = [&](MachineId machine) {
     const PeerState& peer = *replicas.peer(machine);
-    const std::size_t ideal = first + chosen.size() * (count / 2);
+    const std::size_t ideal = first + chosen.size() * (count / wanted);
     return std::tuple(
         flaws(machine), rank_of(machine), peer.heartbeat->output.of(log_).rank.value_or(UINT32_MAX),
         !peer.heartbeat->holds.contains(head), record.health.of(peer.node.name).quarantined,
         choice.busy->count(machine), peer.node.instance == choice.view.coordinator.instance,
         (machine.value + count - ideal % count) % count);
   };
-  choose_best(choice, 2, drawbacks, chosen);
-  if (needs_successor(choice, log_, chosen)) choose_best(choice, 3, drawbacks, chosen);
+  choose_best(choice, wanted, drawbacks, chosen);
+  if (needs_successor(choice, log_, chosen)) choose_best(choice, wanted + 1, drawbacks, chosen);
   return chosen;
 }
 

@@ -96,7 +96,7 @@ void begin_lineage(const ClusterSnapshot& cluster, const EpochChange::Origin& or
   if (origin.cause != Cause::loss) {
     next.set_aside = nullptr;
   } else if (!next.set_aside) {  // Otherwise that is further ahead.
-    next.set_aside = given_up;
+    next.set_aside = cluster.replicas.with_holders(given_up);
   }
   // A lasting commit that is no newer than the origin is one that the origin went on from.
   if (next.lasting && (!next.commit || next.commit->generation < next.lasting->generation))

@@ -10,14 +10,25 @@ bool have_arrivals_ceased(const ClusterSnapshot& cluster) {
          cluster.settings.timeouts.wait_for_members();
 }
 
-bool may_start(const ClusterSnapshot& cluster) {
+// A closed job puts late machines to work, so a trickle of them need not keep the rest waiting. If
+// it slides they cost it nothing, and the last few are not worth a long wait.
+bool may_start_without_the_rest(const ClusterSnapshot& cluster, Duration waited) {
+  if (!cluster.plan.is_closed) return false;
+  const Settings& settings = cluster.settings;
+  const bool has_nearly_all = 10 * cluster.detector.count_heard() >= 9 * settings.machines;
+  return waited > settings.timeouts.wait_for_members() ||
+         (cluster.plan.slide && has_nearly_all &&
+          cluster.now - cluster.detector.last_arrival() > settings.timeouts.healing());
+}
+
+bool may_start(const ClusterSnapshot& cluster, Duration waited) {
   const FailureDetector& detector = cluster.detector;
   if (detector.is_any_connecting()) return false;
   const auto will_not_come = std::ranges::count_if(
       cluster.record.health.machines,
       [&](const auto& entry) { return !detector.peers().contains(entry.first); });
   return detector.peers().size() + will_not_come >= cluster.settings.machines ||
-         have_arrivals_ceased(cluster);
+         have_arrivals_ceased(cluster) || may_start_without_the_rest(cluster, waited);
 }
 
 // Whether this may be the smaller side of a partition. Machines that are merely absent are no sign
@@ -138,7 +149,8 @@ std::optional<EpochChange> MembershipPolicy::assess(const ClusterSnapshot& clust
                                                     const Situation& situation) {
   if (cluster.total && !cluster.total->recovering) losses_in_replay_ = 0;
   awaits_second_store_ = false;
-  if (!cluster.view.started() && (awaits_other_side(cluster) || !may_start(cluster)))
+  if (!cluster.view.started() &&
+      (awaits_other_side(cluster) || !may_start(cluster, cluster.now - generation_began_at_)))
     return std::nullopt;
   if (!cluster.absences.settled) return std::nullopt;
 

@@ -16,6 +16,26 @@ bool is_placed_anew(const ClusterSnapshot& cluster) {
          cluster.view.count_alive() > 1;
 }
 
+// The first loading of the blocks does not count. A worker takes some blocks through many rounds
+// before it loads the last, so the load is known well before all are loaded.
+bool is_restoring(const ClusterSnapshot& cluster) {
+  return cluster.total->recovering && (cluster.record.commit || cluster.record.replayed);
+}
+
+// Of the whole job: blocks move only at the end of their window, or else of their round.
+double share_until_checkpoint(const ClusterSnapshot& cluster) {
+  if (cluster.plan.has_windows())
+    return 1 / static_cast<double>(cluster.plan.decomposition.window_count());
+  const Round round = std::max(cluster.total->slowest.value_or(Round()), Round(1));
+  return cluster.total->fraction / static_cast<double>(round.value);
+}
+
+std::set<MachineId> machines_of(const Placement& placement) {
+  std::set<MachineId> machines;
+  for (const Placement::Range& range : placement.ranges) machines.insert(range.worker.machine);
+  return machines;
+}
+
 std::vector<StragglerDetector::Sample> straggler_samples(const ClusterSnapshot& cluster) {
   const View& view = cluster.view;
   std::vector<double> blocks(view.members.size());
@@ -38,33 +58,54 @@ void MovePlanner::observe(const ClusterSnapshot& cluster,
   if (std::exchange(recoveries_, recoveries) != recoveries) rebalancer_.on_recovery();
   burdens_.output_replicas = output_replicas;
   is_placed_anew(cluster) ? observe_windows(cluster) : observe_iterations(cluster);
+  if (is_placed_anew(cluster) || (cluster.total && !cluster.total->load))
+    observe_idle_machines(cluster);
 }
 
 void MovePlanner::observe_windows(const ClusterSnapshot& cluster) {
-  const View& view = cluster.view;
-  if (speeds_.observe(cluster)) judged_in_ = {};
-  if (!cluster.total || std::exchange(judged_in_, view.epoch) == view.epoch) return;
+  if (speeds_.observe(cluster)) comparison_ = {};
+  if (!cluster.total || comparison_.epoch == cluster.view.epoch) return;
   burdens_.slowness = speeds_.slowness();
   if (speeds_.time_left() == Seconds()) return rebalancer_.observe_nothing(cluster.now);
+  compare_placements(cluster);
+  rebalancer_.expect(speeds_.time_left() * (comparison_.before - comparison_.after));
+}
 
+// Speeds are measured only from one checkpoint to the next, and those may be a minute apart. But
+// what a machine without blocks would gain can be told from the job's progress alone.
+void MovePlanner::observe_idle_machines(const ClusterSnapshot& cluster) {
+  if (!cluster.total) return;
+  const Epoch placed_in =
+      std::ranges::max(cluster.view.placement.ranges, {}, &Placement::Range::since).since;
+  const double fraction = cluster.total->fraction;
+  if (!mark_ || mark_->placed_in != placed_in || is_restoring(cluster))
+    mark_ = {placed_in, cluster.now, fraction};
+  if (placed_in == cluster.view.epoch || fraction <= mark_->fraction) return;
+  if (comparison_.epoch != cluster.view.epoch) compare_placements(cluster);
+  if (!comparison_.has_idle_machine) return;
+  const Seconds whole_job = (cluster.now - mark_->at) / (fraction - mark_->fraction);
+  const double left_after_move = std::max(1 - fraction - share_until_checkpoint(cluster), 0.0);
+  rebalancer_.expect(whole_job * left_after_move * (1 - comparison_.after / comparison_.before));
+}
+
+void MovePlanner::compare_placements(const ClusterSnapshot& cluster) {
+  const View& view = cluster.view;
   std::vector<Capacity> present;
   for (const auto& [machine, heartbeat] : cluster.heartbeats)
     present.push_back(measured_capacity(view, machine, slowness()));
   const std::vector<Capacity> wanted = capacities(cluster, view, cluster.record.health, burdens_);
   const PlacementHints& hints = cluster.plan.hints;
-  const double before = time_for(view.placement, hints, present);
-  const double after =
-      time_for(place(cluster.block_count(), hints, wanted, view.epoch), hints, present);
-  rebalancer_.expect(speeds_.time_left() * (before - after * time_after_over_predicted));
+  const Placement better = place(cluster.block_count(), hints, wanted, view.epoch);
+  comparison_ = {view.epoch, time_for(view.placement, hints, present),
+                 time_for(better, hints, present) * time_after_over_predicted,
+                 !std::ranges::includes(machines_of(view.placement), machines_of(better))};
 }
 
 void MovePlanner::observe_iterations(const ClusterSnapshot& cluster) {
   if (!cluster.total) return;
-  // The first loading of the blocks is no reason to wait. A worker takes some blocks through many
-  // rounds before it loads the last, so the load is known well before all are loaded.
   const Record& record = cluster.record;
-  const bool is_restoring = cluster.total->recovering && (record.commit || record.replayed);
-  if (!cluster.total->load || is_restoring) return rebalancer_.observe_nothing(cluster.now);
+  if (!cluster.total->load || is_restoring(cluster))
+    return rebalancer_.observe_nothing(cluster.now);
 
   std::vector<std::uint16_t> workers(cluster.view.members.size());  // that may be given blocks
   for (const Capacity one : capacities(cluster, cluster.view, record.health, burdens_))

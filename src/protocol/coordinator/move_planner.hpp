@@ -38,6 +38,8 @@ class MovePlanner {
  private:
   void observe_iterations(const ClusterSnapshot& cluster);
   void observe_windows(const ClusterSnapshot& cluster);
+  void observe_idle_machines(const ClusterSnapshot& cluster);
+  void compare_placements(const ClusterSnapshot& cluster);
   bool is_about_to_shed_blocks(const Heartbeat& heartbeat) const;
 
   Host& host_;
@@ -47,7 +49,20 @@ class MovePlanner {
   SpeedMeter speeds_;
   StragglerDetector stragglers_;
   Burdens burdens_;
-  Epoch judged_in_;  // the last whose placement was compared with a new one
+  // The time that a round takes as the blocks are placed, and as they could be; see time_for().
+  struct Comparison {
+    Epoch epoch;
+    double before = 0;
+    double after = 0;
+    bool has_idle_machine = false;  // that would be given blocks
+  } comparison_;
+  // How far the job had come when its blocks last began to run where they are now.
+  struct Mark {
+    Epoch placed_in;
+    Time at{};
+    double fraction = 0;
+  };
+  std::optional<Mark> mark_;
   std::uint64_t recoveries_ = 0;
 };
 

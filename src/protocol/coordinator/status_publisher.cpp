@@ -72,7 +72,6 @@ void StatusPublisher::publish(const ClusterSnapshot& cluster, const Situation& s
              .missing_logs = situation.missing_logs,
              .redo_in = situation.redo_in,
              .silent = cluster.absences.silent,
-             .reached = cluster.detector.count_reached(cluster.view),
              .checkpoints = situation.checkpoints.policy().history(),
              .full_stores = situation.full_stores,
              .long_callbacks = describe(HealthMonitor::long_calls(cluster), cluster.plan),

@@ -53,7 +53,7 @@ bool LeaderElection::is_successor() const { return rank_ < successors; }
 void LeaderElection::on_new_coordinator(bool is_another_machine) {
   if (is_another_machine) ++takeovers_in_a_row_;
   coordinator_since_ = heard_at_ = effective_at_ = context_.now;
-  is_paused_ = is_unheard_ = broken_ = has_heard_coordinator_ = false;
+  is_paused_ = is_unheard_ = broken_ = false;
   holders_at_.reset();
   polled_at_.clear();
 }
@@ -66,7 +66,6 @@ void LeaderElection::on_coordinator_heard(const HeartbeatReply& reply) {
       context_.now - coordinator_since_ > context_.timeouts().wait_for_members())
     takeovers_in_a_row_ = 0;
   heard_at_ = context_.now;
-  has_heard_coordinator_ = true;
   if (!reply.ledger_unreachable && !is_unheard_) effective_at_ = context_.now;
   is_paused_ = reply.is_paused;
   // Replies also cross a one-way partition, and then say nothing of what this side has.
@@ -187,8 +186,9 @@ void LeaderElection::challenge_other_side(Duration wait) {
   if (!is_known && (needs_others || is_coordinator_in_minority()) && !is_first_contact)
     return make_address_known();
   if (!is_in_sample_ && !is_outsider()) return;
-  if (is_side_larger() && (is_paused || !lacked_replicas_ || has_side_every_replica()))
-    return take_over(Event::takeover_with_votes, "this side of a partition is the larger");
+  const std::optional<std::uint32_t> votes = outvote_coordinator();
+  if (votes && (is_paused || !lacked_replicas_ || has_side_every_replica()))
+    return take_over(Event::takeover_with_votes, "this side of a partition is the larger", *votes);
   if (is_paused) take_over_for_replicas(has_side_every_replica());
 }
 
@@ -203,30 +203,25 @@ void LeaderElection::make_address_known() {
   ledger_.propose(std::move(next), {std::move(note)});
 }
 
-// Both sides of a partition count in the same way, so the smaller side cannot take the role back.
-// In a large job each counts its part of the same sample of the members. That is an estimate, which
-// must not overturn a count, or the role would go back and forth. A coordinator that this node has
-// never heard may have won by a count, so it must lose by one, if the outsiders can outnumber it.
-// The first in a row is excepted: a count would come too late if it only succeeded one that died.
-bool LeaderElection::is_side_larger() {
+// Every side counts all of its machines, so the role only ever passes to a larger one. A new
+// coordinator needs a while to hear its whole side, and until then its votes stand for that. Nobody
+// is asked unless the answers could win, so a machine that is cut off from a majority dials no one.
+std::optional<std::uint32_t> LeaderElection::outvote_coordinator() {
   const Record& record = ledger_.record();
-  const CoordinatorStatus& status = ledger_.coordinator_status();
   std::vector<const NodeInfo*> voters;
-  for (const Member* member : record.view->sample()) voters.push_back(&latest(*member));
-  const auto outnumber = [&](std::size_t others) {
-    // Before the start the record lists nobody on the coordinator's side.
-    const std::size_t listed = record.view->members.empty() ? 0 : others;
-    return listed + others < voters.size() && count_who_miss_coordinator(voters) > others;
-  };
-  const bool may_estimate =
-      is_coordinator_in_minority() &&
-      (has_heard_coordinator_ || takeovers_in_a_row_ <= 1 || status.heard >= max_outsiders);
-  if (may_estimate && voters.size() < record.view->members.size() && outnumber(status.reached))
-    return true;
+  voters.reserve(record.view->members.size());
+  for (const Member& member : record.view->members) voters.push_back(&latest(member));
   for (const NodeInfo& outsider : record.outsiders) {
     if (std::ranges::count(voters, &outsider) == 0) voters.push_back(&outsider);
   }
-  return outnumber(status.heard);
+  const bool is_new = context_.now - coordinator_since_ < context_.timeouts().wait_for_other_side();
+  const std::size_t others =
+      std::max(ledger_.coordinator_status().heard, is_new ? record.votes : 0);
+  // Before the start the record lists nobody on the coordinator's side.
+  const std::size_t listed = record.view->members.empty() ? 0 : others;
+  if (listed + others >= voters.size()) return std::nullopt;
+  const std::size_t votes = count_who_miss_coordinator(voters);
+  return votes > others ? std::optional<std::uint32_t>(votes) : std::nullopt;
 }
 
 bool LeaderElection::has_side_every_replica() {
@@ -264,12 +259,8 @@ void LeaderElection::end_pause() {
     polled += shard.holders.size();
     for (const MachineId holder : shard.holders) reaches_one |= is_holder_on_side(holder, shard);
   };
-  for (const LogId log : status.missing_logs) {
-    if (polled < max_holders_polled) poll_holders(record.commit->log(log));
-  }
-  for (const Shard& shard : record.commit->shards) {
-    if (!status.missing_logs.empty() || polled >= max_holders_polled) break;
-    if (!intersection(shard.blocks, status.missing).empty()) poll_holders(shard);
+  for (const Shard* part : missing_parts(status, *record.commit)) {
+    if (polled < max_holders_polled) poll_holders(*part);
   }
   take_over_for_replicas(reaches_one);
 }
@@ -346,7 +337,7 @@ void LeaderElection::bootstrap() {
   ledger_.propose(std::move(first));
 }
 
-void LeaderElection::take_over(Event event, std::string_view why) {
+void LeaderElection::take_over(Event event, std::string_view why, std::uint32_t votes) {
   if (!ledger_.can_propose()) return ledger_.refresh(Timeouts::status_interval);
   Record next = ledger_.record();
   Note note{event, "from " + next.view->coordinator.name + ": " + std::string(why)};
@@ -363,6 +354,7 @@ void LeaderElection::take_over(Event event, std::string_view why) {
   next.view = std::make_shared<View>(std::move(view));
   next.generation = next.generation + 1;
   next.outsiders.clear();
+  next.votes = votes;
   ledger_.propose(std::move(next), {std::move(note)});
 }
 

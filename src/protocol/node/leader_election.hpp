@@ -55,14 +55,14 @@ class LeaderElection {
   bool is_outsider() const;
   bool is_coordinator_in_minority() const;
   void make_address_known();
-  bool is_side_larger();
+  std::optional<std::uint32_t> outvote_coordinator();  // the size of this side, if it is the larger
   bool has_side_every_replica();
   bool is_holder_on_side(MachineId holder, const Shard& shard);
   void end_pause();
   void take_over_for_replicas(bool has_them);
   const NodeInfo& latest(const Member& member) const;
   std::size_t count_who_miss_coordinator(const std::vector<const NodeInfo*>& nodes);
-  void take_over(Event event, std::string_view why);
+  void take_over(Event event, std::string_view why, std::uint32_t votes = 0);
 
   NodeContext& context_;
   LedgerView& ledger_;
@@ -74,8 +74,7 @@ class LeaderElection {
   Time effective_at_{};  // when the coordinator was last heard and could reach the ledger
   bool broken_ = false;
   bool is_paused_ = false;
-  bool is_unheard_ = false;  // the coordinator's replies say that it does not hear this node
-  bool has_heard_coordinator_ = false;
+  bool is_unheard_ = false;       // the coordinator's replies say that it does not hear this node
   bool lacked_replicas_ = false;  // so said the last coordinator that has heard this node
   std::uint32_t takeovers_in_a_row_ = 0;
   Time coordinator_since_{};

@@ -5,6 +5,10 @@ namespace {
 
 std::string name_of_presence(RunId run) { return Publisher::role_in(run).name + "-holders"; }
 
+std::string name_of_failure(RunId run, Epoch epoch) {
+  return Publisher::role_in(run).name + "-failed-" + std::to_string(epoch.value);
+}
+
 }  // namespace
 
 Onlooker::Onlooker(RunId run, Epoch epoch, Registers& registers)
@@ -17,6 +21,14 @@ LeaseRenewal Onlooker::presence_in(RunId run) { return {name_of_presence(run), D
 
 std::optional<Bytes> Onlooker::sign_of_holders(Registers& registers, RunId run) {
   return registers.glance(name_of_presence(run));
+}
+
+void Onlooker::leave_word_of_failure(Registers& registers, RunId run, Epoch epoch) {
+  registers.overwrite(name_of_failure(run, epoch), to_bytes(epoch));
+}
+
+bool Onlooker::has_holder_failed() const {
+  return registers_.glance(name_of_failure(run_, epoch_)) == to_bytes(epoch_);
 }
 
 Onlooker::Status Onlooker::look(Time now) {

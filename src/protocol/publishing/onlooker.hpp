@@ -24,6 +24,11 @@ class Onlooker {
   static std::optional<Bytes> sign_of_holders(Registers& registers,
                                               RunId run);  // which that changes
 
+  // For a holder that leaves with an error of its own. Its result is not lost, and another machine
+  // that computed it again would most likely meet the same error.
+  static void leave_word_of_failure(Registers& registers, RunId run, Epoch epoch);
+  bool has_holder_failed() const;
+
   // Reads the ledger once. A publication after a later start of the job counts too.
   Status look(Time now);
 

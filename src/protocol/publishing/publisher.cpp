@@ -2,7 +2,6 @@
 
 #include <fmt/format.h>
 
-#include <blockwork/detail/piece_lost.hpp>
 #include <blockwork/errors.hpp>
 #include <ranges>
 
@@ -127,9 +126,12 @@ Publisher::Status Publisher::work() {
     }
     host_.publish();
     return go_to(Stage::delivering);
-  } catch (const detail::PieceLost&) {
+  } catch (const detail::PieceLost& loss) {
     failure_ = std::current_exception();
     finding_ = assess_loss();
+    // The coordinator can tell whether the commit needs that stripe too, and what to do then.
+    if (finding_ == Finding::void_result && dynamic_cast<const StripeLost*>(&loss) != nullptr)
+      finding_ = Finding::holder_lost;
     return go_to(Stage::failing);
   } catch (const JobFailed&) {
     failure_ = std::current_exception();

@@ -9,9 +9,10 @@
 // job is published, no earlier attempt can take effect any more.
 //
 // If a staged piece is lost, the result may be declared void instead, by an entry in the same
-// chain. It may be too if its only holder is gone (onlooker.hpp). So a result is either published
+// chain. It may be too if its holders are gone (onlooker.hpp). So a result is either published
 // or computed again, and every machine learns which.
 
+#include <blockwork/detail/piece_lost.hpp>
 #include <exception>
 
 #include "protocol/publishing/attempts.hpp"
@@ -40,6 +41,11 @@ class PublisherHost {
   // Whether the program may go on to its next job, which could read or replace the outputs.
   // deliver() makes it so in a program that has several.
   virtual bool may_have_gone_on() = 0;
+};
+
+// No holder of a stripe gives its next piece. Unlike a staged piece, that may be all that is lost.
+struct StripeLost : detail::PieceLost {
+  using PieceLost::PieceLost;
 };
 
 // The one check of a job that has been published, before the program goes past it again. Throws

@@ -16,8 +16,6 @@ class Lineages : public Checker {
   explicit Lineages(const Truth& truth) : Checker(truth, "lineages") {}
 
  private:
-  static constexpr Duration least_wait = 20s;
-
   void on_note(const NodeProcess& node, Event event, const std::string& /*detail*/) override {
     if (event == Event::pause) paused_at_.try_emplace(node.info.instance, world_.now());
     if (event == Event::unpause) paused_at_.erase(node.info.instance);
@@ -77,6 +75,9 @@ class Lineages : public Checker {
            "the commit that was given up is not set aside");
     if (!before.set_aside) set_aside_at_ = world_.now();
 
+    // A node takes up to 200 ms of a jump of its clock for time that has passed.
+    const Duration least_wait =
+        20s - 200ms * std::ranges::count(truth_.faults.struck(), "clock-jump");
     const Time decided_at = world_.ledger.record_sent_at();
     const auto pause = paused_at_.find(after.view->coordinator.instance);
     if (!expect(pause != paused_at_.end(), "the job goes back without having paused")) return;

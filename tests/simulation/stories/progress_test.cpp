@@ -2,7 +2,6 @@
 
 #include <gtest/gtest.h>
 
-#include "known_issue.hpp"
 #include "run.hpp"
 
 namespace bw::sim {
@@ -391,12 +390,10 @@ RunResult run_with_split(std::size_t machines, const std::function<void(World&)>
 }
 
 TEST(Progress, TheRoleComesToRestAmongThreeLargeSides) {
-  known_issue("the-role-keeps-moving-among-three-large-sides", [] {
-    RunResult result = run_with_split(48, [](World& world) {
-      cut_into(world, {{18, 5}, {20, 4}, {10, 7}});
-    });
-    EXPECT_LE(result.events["takeover-with-votes"], 4);
+  RunResult result = run_with_split(48, [](World& world) {
+    cut_into(world, {{18, 5}, {20, 4}, {10, 7}});
   });
+  EXPECT_LE(result.events["takeover-with-votes"], 4);
 }
 
 TEST(Progress, TheLargerSideGoesOnThoughTheCoordinatorDiesAtTheCut) {
@@ -409,11 +406,38 @@ TEST(Progress, TheLargerSideGoesOnThoughTheCoordinatorDiesAtTheCut) {
 }
 
 TEST(Progress, TheLargerSideGoesOnThoughItHasLessOfTheSample) {
-  known_issue("the-smaller-side-keeps-the-role-in-a-large-job", [] {
-    const auto split = [](World& world) { cut_into(world, {{13, 10}, {14, 6}}); };
-    run_with_split(27, split,
-                   [](const Record& record) { EXPECT_EQ(record.view->count_alive(), 14); });
-  });
+  const auto split = [](World& world) { cut_into(world, {{13, 10}, {14, 6}}); };
+  run_with_split(27, split,
+                 [](const Record& record) { EXPECT_EQ(record.view->count_alive(), 14); });
+}
+
+// Nothing is committed, so any side could finish.
+TEST(Progress, TheLargestOfAnySidesGoesOn) {
+  for (std::uint64_t seed = 1; seed <= 12; ++seed) {
+    Random random(seed);
+    std::vector<std::set<std::string>> sides(random.between(2, 5));
+    Scenario scenario = plain_job(random.between(18, 48));
+    scenario.seed = seed;
+    scenario.job_time = 60s;
+    scenario.settings.commit_every = 100'000;
+    scenario.faults = {{.kind = "clock-jump", .lasts = for_good}};
+    for (std::size_t i = 0; i < scenario.settings.machines; ++i)
+      sides[random.below(sides.size())].insert(fmt::format("m{}", i));
+    const std::size_t largest = std::ranges::max(sides, {}, &std::set<std::string>::size).size();
+    sim::Run run(scenario, false);
+    World& world = run.world();
+    world.timeline.after(500ms, [&] {
+      for (std::size_t side = 0; side < sides.size(); ++side) {
+        for (std::size_t other = 0; other < side; ++other) cut(world, sides[side], sides[other]);
+      }
+    });
+    world.timeline.after(50s, [&] { world.fail({"story", "time is up"}); });
+    RunResult result = run.finish();
+    SCOPED_TRACE(seed);
+    EXPECT_EQ(result.violation->checker, "story") << result.violation->text;
+    EXPECT_EQ(world.ledger.record()->view->count_alive(), largest);
+    EXPECT_LT(result.events["takeover-with-votes"], sides.size());
+  }
 }
 
 void expect_no_violation(std::uint64_t seed) {

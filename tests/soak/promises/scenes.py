@@ -146,7 +146,7 @@ class Stage(Operator):
 # ---- Pauses and partitions
 
 
-@scene()
+@scene("--commit 5 --on-loss wait")
 def both_holders_die(it):
     it.begin()
     for machine in (victims := it.holders()):

@@ -248,7 +248,7 @@ def edited_output(it):
     it.step("after the user edited the output", is_kept=digests(it.output.parent) == before)
 
 
-@story()
+@story(options=["--commit", "2", "--on-loss", "wait"])
 def lost_for_good(it):
     """All disks but one are lost. The job must pause until it is told to begin again."""
     it.start()

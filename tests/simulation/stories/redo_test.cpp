@@ -1,0 +1,164 @@
+// What a job with `--on-loss redo` does when it loses every holder of something that it has saved.
+
+#include <gtest/gtest.h>
+
+#include "run.hpp"
+
+namespace bw::sim {
+namespace {
+
+Scenario plain_job(std::uint32_t machines, Duration job_time = 20s) {
+  Scenario scenario{
+      .seed = 1, .job = {.grid = {.blocks = 24}}, .declare = long_job, .job_time = job_time};
+  scenario.hardware.workers_by_machine.assign(machines, 1);
+  scenario.settings = {.machines = machines, .commit_every = 20, .on_loss = OnLoss::redo};
+  // The stories strike by themselves. These only keep the operator away, and the checkers informed.
+  scenario.faults.assign(2, {.kind = "clock-jump", .lasts = 10h});
+  return scenario;
+}
+
+Scenario job_in_stripes(std::uint32_t machines) {
+  Scenario scenario = plain_job(machines, 60s);
+  scenario.job = {.grid = {.blocks = {12 * machines, 2}, .windows = Windows()},
+                  .writes_output = true};
+  scenario.declare = plain_sliding_job;
+  scenario.job_time = 6s * machines;
+  scenario.settings.commit_every = 0;
+  scenario.settings.whole_output_bytes = 0;
+  return scenario;
+}
+
+// Strikes a second after the first commit of `round` or more.
+struct Story : Observer {
+  using Strike = std::function<void(Story&, const Commit&)>;
+
+  Story(const Scenario& scenario, std::uint64_t round, Strike strike, Duration limit = 2h)
+      : run(scenario, false), world(run.world()), round(round), strike(std::move(strike)) {
+    world.add_observer(*this);
+    world.timeline.after(limit, [this] { world.fail({"story", "time is up"}); });
+    RunResult result = run.finish();
+    EXPECT_TRUE(!result.violation || result.violation->checker == "story")
+        << result.violation->text;
+    events = std::move(result.events);
+  }
+
+  const Record& record() const { return *world.ledger.record(); }
+
+  std::vector<Machine*> holders_of(const Shard& part) const {
+    std::vector<Machine*> holders;
+    holders.reserve(part.holders.size());
+    for (const MachineId holder : part.holders)
+      holders.push_back(&world.machine_named(record().view->member(holder).node.name));
+    return holders;
+  }
+
+  void on_record(const Record* before, const Record& after) override {
+    if (is_new_lineage(before, after) && after.lineage.number == 1)
+      waited = world.now() - struck_at;
+    if (!after.commit || after.commit->round < round || std::exchange(has_struck, true)) return;
+    world.timeline.after(1s, [this] {
+      struck_at = world.now();
+      strike(*this, Commit(*record().commit));
+    });
+  }
+
+  sim::Run run;
+  World& world;
+  Round round;
+  Strike strike;
+  bool has_struck = false;
+  Time struck_at{};
+  Duration waited{};  // from then until the job went back
+  EventCounts events;
+};
+
+void lose_a_shard(Story& story, const Commit& commit) {
+  for (Machine* holder : story.holders_of(commit.shards.back())) holder->lose_power();
+}
+
+Story::Strike lose_a_shard_for(Duration time) {
+  return [time](Story& story, const Commit& commit) {
+    lose_a_shard(story, commit);
+    for (Machine* holder : story.holders_of(commit.shards.back()))
+      story.world.timeline.after(time, [holder] { holder->boot(); });
+  };
+}
+
+TEST(Redo, AJobPausesForTwentySecondsAndThenFinishesByItself) {
+  Story story(plain_job(5), 100, lose_a_shard);
+  EXPECT_TRUE(story.record().is_done());
+  EXPECT_EQ(story.record().lineage.number, 1);
+  EXPECT_GE(story.waited, 20s);
+  EXPECT_LT(story.waited, 25s);
+}
+
+TEST(Redo, ALongJobWaitsForATenthOfWhatItWouldLose) {
+  Story story(plain_job(4, 10min), 100, lose_a_shard);
+  const Seconds on_half_of_the_machines = 2 * story.struck_at;
+  EXPECT_NEAR(Seconds(story.waited) / on_half_of_the_machines, 0.1, 0.01);
+}
+
+TEST(Redo, AJobThatIsToWaitDoesSo) {
+  Scenario scenario = plain_job(5);
+  scenario.settings.on_loss = OnLoss::wait;
+  Story story(scenario, 100, lose_a_shard_for(3min));
+  EXPECT_TRUE(story.record().is_done());
+  EXPECT_EQ(story.record().lineage.number, 0);
+}
+
+TEST(Redo, HoldersThatReturnInTimeLoseNothing) {
+  EXPECT_EQ(Story(plain_job(5), 100, lose_a_shard_for(15s)).record().lineage.number, 0);
+}
+
+TEST(Redo, HoldersThatReturnSoonAfterwardsBringTheOldCommitBack) {
+  Story story(plain_job(5), 140, lose_a_shard_for(28s));
+  EXPECT_TRUE(story.record().is_done());
+  EXPECT_EQ(story.events["redo"], 1);
+  EXPECT_EQ(story.events["reinstate"], 1);
+}
+
+// Every machine is a side of its own, so none can finish, and all can write to the ledger.
+TEST(Redo, NothingIsGivenUpWhileItsHoldersReachTheLedger) {
+  Story story(plain_job(5), 100, [](Story& story, const Commit&) {
+    const Action heal =
+        story.world.network.partition([](const Process& from, const Machine& to, const Process*) {
+          return &from.machine != &to;
+        });
+    story.world.timeline.after(3min, heal);
+  });
+  EXPECT_TRUE(story.record().is_done());
+  EXPECT_GT(story.events["holder-sign"], 20);
+  EXPECT_EQ(story.record().lineage.number, 0);
+}
+
+TEST(Redo, ALargeJobDoesNothingAgainForTwoHoldersOfEachOfSeveralStripes) {
+  Story story(job_in_stripes(64), 300, [](Story& story, const Commit& commit) {
+    for (const LogId stripe : {LogId(1), LogId(4), LogId(7)}) {
+      const std::vector<Machine*> holders = story.holders_of(commit.stripes.at(stripe));
+      for (Machine* holder : {holders.at(0), holders.at(1)}) holder->lose_power();
+    }
+  });
+  EXPECT_TRUE(story.record().is_done());
+  EXPECT_GT(story.record().counters.recoveries, 0);
+  EXPECT_EQ(story.events["pause"], 0);
+}
+
+TEST(Redo, TheEdgeOfACommitIsKeptWithItsOutput) {
+  Scenario scenario = job_in_stripes(16);
+  scenario.settings.commit_every = 60;
+  Story story(scenario, 60, [](Story&, const Commit& commit) {
+    EXPECT_TRUE(std::ranges::includes(commit.shards.at(0).holders, commit.output.holders));
+  });
+  EXPECT_GT(story.struck_at, Time());
+}
+
+TEST(Redo, AJobThatLosesAWholeStripeComputesItsOutputAgain) {
+  Story story(job_in_stripes(16), 60, [](Story& story, const Commit& commit) {
+    for (Machine* holder : story.holders_of(commit.stripes.at(LogId(2)))) holder->lose_power();
+  });
+  EXPECT_TRUE(story.record().is_done());
+  EXPECT_EQ(story.record().lineage.number, 1);
+}
+
+}  // namespace
+}  // namespace bw::sim
