@@ -21,6 +21,7 @@ set(first_seed_with_windows 1000000000)  # as in scenario.hpp
 set(first_seed_with_a_bad_machine 500000000)
 set(first_seed_with_output 5000000000)
 set(first_seed_with_spilling 250000000)
+set(first_seed_with_bursts_and_output 45000000000)
 set(first_seed_with_stripes_and_output 55000000000)
 set(first_seed_with_stripes_and_everything 65937500000)
 set(first_seed_with_launches 90000000000)
@@ -41,6 +42,7 @@ if(BLOCKWORK_SANITIZE)
   set(bad_machine_campaign --seeds 200)
   set(output_campaign --seeds 300)
   set(stripes_campaign --seeds 300)
+  set(bursts_campaign --seeds 100)
   set(spilling_campaign --seeds 200)
   set(everything_campaign --seeds 100)
   set(timeouts_campaign --seeds 100)
@@ -57,6 +59,7 @@ else()
   set(bad_machine_campaign --seeds 5000)
   set(output_campaign --seeds 10000 --must-reach ${CMAKE_CURRENT_SOURCE_DIR}/rare_output_paths.txt)
   set(stripes_campaign --seeds 4000 --must-reach ${CMAKE_CURRENT_SOURCE_DIR}/rare_stripe_paths.txt)
+  set(bursts_campaign --seeds 2000 --must-reach ${CMAKE_CURRENT_SOURCE_DIR}/rare_redo_paths.txt)
   set(spilling_campaign --seeds 4000)
   set(everything_campaign --seeds 2000 --must-reach ${CMAKE_CURRENT_SOURCE_DIR}/rare_spill_paths.txt)
   set(timeouts_campaign --seeds 3000)
@@ -103,6 +106,13 @@ set_tests_properties(Simulation.Seeds Simulation.SeedsOfPublishing
                      Simulation.SeedsWithAPartialFault Simulation.SeedsWithAPartialFaultAndOutput
                      Simulation.SeedsWithStripes Simulation.SeedsWithStripesAndEverything
                      Simulation.SeedsWithLaunches Simulation.SeedsWithLaunchesAndEverything
+                     PROPERTIES LABELS simulation PROCESSORS 8 TIMEOUT 1800)
+
+add_test(NAME Simulation.SeedsWithBursts
+         COMMAND simulate --processes 8 --first ${first_seed_with_bursts_and_output} ${bursts_campaign})
+add_test(NAME Simulation.SeedsWithBurstsAndEverything
+         COMMAND simulate --processes 8 --first 45937500000 ${other_sliding_campaign})
+set_tests_properties(Simulation.SeedsWithBursts Simulation.SeedsWithBurstsAndEverything
                      PROPERTIES LABELS simulation PROCESSORS 8 TIMEOUT 1800)
 
 function(add_sliding_seeds name first)

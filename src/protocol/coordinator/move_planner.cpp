@@ -136,8 +136,10 @@ void MovePlanner::move_blocks(const ClusterSnapshot& cluster, Record& next) {
   View moved = view;
   moved.epoch = moved.epoch + 1;
   const std::vector<Capacity> machines = capacities(cluster, moved, next.health, burdens_);
+  // Costs are measured only in a loop.
+  const bool has_costs = std::ranges::any_of(costs, [](float seconds) { return seconds > 0; });
   moved.placement =
-      is_placed_anew(cluster)
+      is_placed_anew(cluster) || !has_costs
           ? with_moves(view.placement, place_all(cluster.plan, machines, moved.epoch), moved.epoch)
           : balance(view.placement, costs, machines, moved.epoch);
   const std::uint32_t count = count_moved(view.placement, moved.placement);

@@ -33,6 +33,7 @@ class Lineages : public Checker {
     if (before == nullptr) return;
     if (before->holder_signs != after.holder_signs) signed_at_ = world_.now();
     if (is_new_lineage(before, after)) check_origin(*before, after);
+    if (!after.set_aside) replicas_.clear();
     if (before->set_aside && !is_same(before->set_aside, after.set_aside)) {
       expect(before->start_over || after.is_done() || after.launch != before->launch ||
                  (after.commit && after.commit->round >= before->set_aside->round),
@@ -73,7 +74,7 @@ class Lineages : public Checker {
            "the job goes back to other than the newest commit that is wholly there");
     expect(after.set_aside || (after.commit && after.commit->round == before.commit->round),
            "the commit that was given up is not set aside");
-    if (!before.set_aside) set_aside_at_ = world_.now();
+    if (!before.set_aside && after.set_aside) remember_replicas(after);
 
     // A node takes up to 200 ms of a jump of its clock for time that has passed.
     const Duration least_wait =
@@ -100,6 +101,7 @@ class Lineages : public Checker {
   }
 
   void on_second() override {
+    forget_damaged_replicas();
     for (Machine& machine : world_.machines) {
       if (could_sign(machine)) {
         could_sign_since_.try_emplace(machine.index, world_.now());
@@ -129,25 +131,37 @@ class Lineages : public Checker {
     });
   }
 
-  void on_discard(const Machine& machine, Hash blob) override {
-    const Record& record = *world_.ledger.record();
-    if (!record.set_aside) return;
-    const auto others = std::ranges::count_if(world_.machines, [&](const Machine& other) {
-      return &other != &machine && other.disk.kept(blob, Time());
-    });
+  // A later lineage may happen to make the same blobs, and is free to delete its own.
+  void remember_replicas(const Record& record) {
+    set_aside_at_ = world_.now();
     for (const Shard& shard : truth_.shards_of(*record.set_aside)) {
-      if (std::ranges::count(shard.holders, record.view->find(machine.name)) == 0) continue;
-      const bool knows_it = world_.machines[machine.index].node()->record().set_aside != nullptr;
-      const std::vector<Hash> blobs = truth_.blobs_of(shard);
-      const auto is_there = [&](Hash one) { return one == blob || machine.disk.readable(one); };
-      expect((!knows_it && others >= 2) || std::ranges::count(blobs, blob) == 0 ||
-                 !std::ranges::all_of(blobs, is_there) ||
-                 truth_.faults.has_struck("unreadable-disk"),
+      for (const MachineId holder : shard.holders) {
+        const Machine& machine = world_.machine_named(record.view->member(holder).node.name);
+        replicas_.emplace(&machine, truth_.blobs_of(shard));
+      }
+    }
+    forget_damaged_replicas();
+  }
+
+  void forget_damaged_replicas() {
+    std::erase_if(replicas_, [](const auto& entry) {
+      const Disk& disk = entry.first->disk;
+      return disk.unreadable > 0 ||
+             !std::ranges::all_of(entry.second, [&](Hash blob) { return disk.keeps(blob); });
+    });
+  }
+
+  void on_discard(const Machine& machine, Hash blob) override {
+    for (auto [replica, end] = replicas_.equal_range(&machine); replica != end; ++replica) {
+      const auto was_there = [&](Hash one) { return one == blob || machine.disk.keeps(one); };
+      expect(std::ranges::count(replica->second, blob) == 0 || machine.disk.unreadable > 0 ||
+                 !std::ranges::all_of(replica->second, was_there),
              "{} discarded blob {} of the commit that is set aside", machine.name, describe(blob));
     }
   }
 
-  std::map<NodeInstanceId, Time> paused_at_;  // by coordinator
+  std::multimap<const Machine*, std::vector<Hash>> replicas_;  // of the commit that is set aside
+  std::map<NodeInstanceId, Time> paused_at_;                   // by coordinator
   std::map<std::size_t, Time> could_sign_since_;
   std::optional<Time> signed_at_;
   Time set_aside_at_{};

@@ -36,11 +36,11 @@ void by_windows(Job<Tile>& job) {
 }
 
 void in_a_loop(Job<Tile>& job) {
-  job.repeat(40, [&] { exchange_once(job); });
+  job.repeat(200, [&] { exchange_once(job); });
 }
 
 void step_by_step(Job<Tile>& job) {
-  for (int step = 0; step < 40; ++step) exchange_once(job);
+  for (int step = 0; step < 200; ++step) exchange_once(job);
 }
 
 Scenario scenario_of(const Grid& grid, Declare declare, std::uint32_t machines) {
