@@ -10,7 +10,7 @@ In a plain partition of 14 against 13, the 13 took the role and finished if they
 **Cause.** A side could win in two ways: with more of the sample of 16 members, or with more machines, counting its outsiders. Each could overturn the other.
 
 **Fix.** The sample is an estimate, and gives way to a count (`LeaderElection::is_side_larger`). It is not used against a coordinator that hears half of the machines.
-Nor is it used against one that the node has never heard, and that the outsiders could outnumber, unless it is the first new one in a row. The role [can still move about](the-role-keeps-moving-among-three-large-sides.md) among three or more sides if none has half.
+Nor is it used against one that the node has never heard, and that the outsiders could outnumber, unless it is the first new one in a row. The role [could still move about](the-role-keeps-moving-among-three-large-sides.md) among three or more sides if none has half.
 
 **Test.** `Progress.TheSmallerSideDoesNotTakeTheRoleWithMoreOfTheSample`, and that seed in `Simulation.Seeds`.
 

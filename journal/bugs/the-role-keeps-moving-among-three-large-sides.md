@@ -1,6 +1,6 @@
 # Among three large sides of a partition, the role keeps moving
 
-Group: progress. Kind: broken promise. Rank: 3. State: open.
+Group: progress. Kind: broken promise. Rank: 3. State: fixed.
 
 **Found by.** A reviewer of [an earlier fix](the-role-goes-back-and-forth-in-a-partition.md), in the simulator. It is older than that fix, and has not been tried on real nodes.
 
@@ -17,8 +17,8 @@ In one, each node remembers the size of its own side, and uses the sample only a
 In the other, the sample may be used only against the first new coordinator since a majority last ran the job. Sides of 9, 15 and 16 still moved it 25 times, and sides of 11, 10 and 20 moved it 15 times, for 9.
 That suggests that the sample is not the only cause. A record that says how its coordinator won was not built, since it would do no more than that second attempt.
 
-**To avoid it.** Mend the network, or stop the nodes of all sides but one.
+**Fix.** A challenger [counts its whole side](../counting-sides.md), and the sample no longer decides anything. The record keeps the winner's count until that has had time to hear its side.
 
-**Test.** `Progress.TheRoleComesToRestAmongThreeLargeSides`, which is expected to fail.
+**Test.** `Progress.TheRoleComesToRestAmongThreeLargeSides` and `Progress.TheLargestOfAnySidesGoesOn`.
 
 **Cost.** Time, and the work of the larger sides.

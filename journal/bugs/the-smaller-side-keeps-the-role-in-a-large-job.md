@@ -1,6 +1,6 @@
 # In a partition of more than 16 machines, the smaller side can keep the role
 
-Group: progress. Kind: broken promise. Rank: 3. State: open.
+Group: progress. Kind: broken promise. Rank: 3. State: fixed.
 
 **Found by.** A reviewer of [an earlier fix](the-role-goes-back-and-forth-in-a-partition.md), in the simulator. It has not been tried on real nodes.
 
@@ -13,8 +13,8 @@ A count also comes late, and by then the smaller side may hold the only replicas
 **Attempts.** With that condition corrected, the 14 took the role, paused, and lost it again. Using the sample against any coordinator of a minority mended the second case, but brought back the hang of seed 35405.
 The corrected condition was tried again, with nodes that remember the size of their side and so do not use the sample against a larger one. The test still failed, and with sides of 11 and 12 the role moved 8 times before the 11 finished, where it had not moved at all.
 
-**To avoid it.** Nothing is needed for a right answer. Once the network is mended, the other machines can rejoin.
+**Fix.** A challenger [asks every member](../counting-sides.md), at the address that the record already has. So the count is exact, and no longer waits for outsiders to enter themselves.
 
-**Test.** `Progress.TheLargerSideGoesOnThoughItHasLessOfTheSample`, which is expected to fail. `TheLargerSideGoesOnThoughTheCoordinatorDiesAtTheCut` guards the second case.
+**Test.** `Progress.TheLargerSideGoesOnThoughItHasLessOfTheSample`. `TheLargerSideGoesOnThoughTheCoordinatorDiesAtTheCut` guards the second case.
 
 **Cost.** The job goes on with fewer machines than it could.

@@ -129,8 +129,9 @@ Publisher::Status Publisher::work() {
   } catch (const detail::PieceLost& loss) {
     failure_ = std::current_exception();
     finding_ = assess_loss();
-    // The coordinator can tell whether the commit needs that stripe too, and what to do then.
-    if (finding_ == Finding::void_result && dynamic_cast<const StripeLost*>(&loss) != nullptr)
+    // The wait for a stripe outlasts a claim, so the other holder has had its turn. It is for the
+    // coordinator to tell whether the commit needs that stripe too.
+    if (finding_ != Finding::none && dynamic_cast<const StripeLost*>(&loss) != nullptr)
       finding_ = Finding::holder_lost;
     return go_to(Stage::failing);
   } catch (const JobFailed&) {

@@ -38,6 +38,7 @@ struct Holder final : PublisherHost {
   void renew(std::optional<LeaseRenewal> next) override { renewal = std::move(next); }
   void write(const std::string& /*attempt*/, const std::vector<bool>& /*is_kept*/) override {
     if (misses_a_piece) throw detail::PieceLost("a piece is missing");
+    if (misses_a_stripe) throw StripeLost("a stripe has not come");
   }
   void seal() override {}
   void publish() override {}
@@ -60,6 +61,7 @@ struct Holder final : PublisherHost {
 
   bool& is_saved;  // the result, for the script's other machines
   bool misses_a_piece = false;
+  bool misses_a_stripe = false;
   std::function<void()> stall = [] {};
   std::function<void()> finish = [] {};
   std::function<void()> after_finish = [] {};
@@ -128,6 +130,14 @@ TEST_F(LostPiece, IfNeitherSeesItAllLearnThatTheResultIsVoid) {
   EXPECT_EQ(Onlooker(RunId(), Epoch(4), registers).look({}), Onlooker::Status::waiting);
 }
 
+TEST_F(LostPiece, ALostStripeVoidsTheResultButLeavesTheCommit) {
+  ash.misses_a_piece = false;
+  ash.misses_a_stripe = true;
+  EXPECT_EQ(ash.run(), Status::void_result);
+  EXPECT_EQ(birch.run(), Status::void_result);
+  EXPECT_EQ(birch.publisher.why_void(), Publisher::Finding::holder_lost);
+}
+
 TEST_F(LostPiece, AHolderThatComesTooLateCannotPublishTheVoidResult) {
   EXPECT_EQ(ash.run(), Status::waiting);
   ash.time += Timeouts::holders_timeout;
@@ -180,6 +190,14 @@ TEST(Publishing, AHolderIsNotGivenUpOnForTheSilenceOfTheLedger) {
     }
   }
   EXPECT_TRUE(birch.is_sure_of_silence());
+}
+
+TEST(Publishing, TheWordOfAHolderThatFailedIsAboutItsOwnResult) {
+  FakeRegisters registers;
+  EXPECT_FALSE(Onlooker(RunId(), Epoch(2), registers).has_holder_failed());
+  Onlooker::leave_word_of_failure(registers, RunId(), Epoch(2));
+  EXPECT_TRUE(Onlooker(RunId(), Epoch(2), registers).has_holder_failed());
+  EXPECT_FALSE(Onlooker(RunId(), Epoch(4), registers).has_holder_failed());
 }
 
 TEST(Publishing, ASlowFinishKeepsItsRole) {
