@@ -58,6 +58,10 @@ void describe(CLI::App& app, bw::NodeOptions& node, Texts& texts) {
   app.add_option("--ledger-ca", texts.ca, "for https: the authority's certificate");
   app.add_option("--ledger-cert", texts.certificate, "for https: this client's certificate");
   app.add_option("--ledger-key", texts.private_key, "for https: this client's key");
+  app.add_option("--lasting-copy", node.lasting_copy,
+                 "a shared directory or s3://BUCKET/KEY for a copy of the commits, or none (beside "
+                 "the ledger)")
+      ->each(bw::check_lasting_copy_option);
   app.add_option("--machines", node.machines, "how many to wait for at the start")
       ->required()
       ->transform(whole_number(1, 4096));
@@ -216,7 +220,8 @@ int node(const Words& words) {
   };
   // These are checked now, since the program may read them before it launches its job.
   claim(texts.sequence_dir);
-  if (texts.claims_parent) claim(bw::fs::path(node.dir).parent_path());
+  if (texts.claims_parent) node.private_parent = bw::fs::path(node.dir).parent_path();
+  claim(node.private_parent);
   claim(node.dir);
   check_version(bw::JobDir(node.dir));
   claim(node.ledger.dir);

@@ -21,7 +21,6 @@
 #include "status/health_news.hpp"
 #include "step_outputs.hpp"
 #include "storage/permissions.hpp"
-#include "storage/store/run_mark.hpp"
 
 namespace command {
 namespace {
@@ -92,6 +91,7 @@ class Allocation {
   std::optional<int> run(bool may_pass_over) {
     const bw::StopSignals signals;
     bw::say("the job's directory is " + dir_.path().string());
+    if (resumed_) give_result_a_node(read_ledger());
     // A machine that started sooner would wait for the result's holder, and then give it up.
     if (resumed_ && is_done_elsewhere(read_ledger())) end_waiting_machines();
     ledger_.reset();  // with its threads, since each step is forked
@@ -166,27 +166,17 @@ class Allocation {
       job = describe_job(command);
       job.ledger = first_ledger_;
     }
-    if (const int stores = request_.store.empty() ? count_stores(job.machines) : 0;
-        std::cmp_less(steps_.size(), stores)) {
-      throw bw::BadInput(fmt::format("this job has {0} stores: ask for {0} nodes", stores));
-    }
     job.machines = static_cast<int>(steps_.size());
     dir_.write(job);
     if (is_asked && handover_.from_start) start_again();
   }
 
-  // The last call may have had more nodes than ever took part, as when it was refused.
-  int count_stores(int machines) const {
-    const auto is_used = [&](const std::string& machine) {
-      const bw::JobDir first(dir_.path() / "stores" / machine);
-      for (int job = 1; job <= sequence_.latest_job(); ++job) {
-        const bw::JobDir own(job == 1 ? first.path() : first.later_job(job));
-        if (bw::storage::run_of_store(own.store(machine))) return true;
-      }
-      return false;
-    };
-    while (machines > 0 && !is_used(fmt::format("m{}", machines - 1))) --machines;
-    return machines;
+  // With fewer nodes than before, none may have the number of a store that holds the result.
+  void give_result_a_node(const bw::LedgerReading& ledger) {
+    if (!request_.store.empty() || !ledger.ended() || !ledger.record->is_done()) return;
+    const Words holders = result_holders(*ledger.record);
+    if (std::ranges::find_first_of(steps_, holders, {}, &Step::machine) == steps_.end())
+      steps_.back().machine = holders.front();
   }
 
   // A ledger that does not answer may well have a job.
@@ -275,7 +265,7 @@ class Allocation {
       return record.view->find(step.machine).has_value();
     };
     if (std::ranges::any_of(steps_, is_holder)) return false;
-    return std::ranges::none_of(steps_, is_member) ||
+    return (std::ranges::none_of(steps_, is_member) && !record.lasting) ||
            !bw::may_go_back_to_commit(record, sequence_.ledger_of(job_, first_ledger_),
                                       request_.share_with);
   }
@@ -522,9 +512,11 @@ class Allocation {
 
   [[noreturn]] void stop(const bw::Status& status) const {
     const std::string why = fmt::format(
-        "stopped by a signal, with {} committed; continue, in an allocation of {} nodes, with: {}",
+        "stopped by a signal, with {} committed; continue, in {}, with: {}",
         status.committed_round ? fmt::format("round {}", status.committed_round->value) : "nothing",
-        request_.store.empty() ? std::to_string(steps_.size()) : "the same",
+        request_.store.empty() || (status.record && status.record->is_commit_lasting())
+            ? "any allocation"
+            : "an allocation of the same nodes",
         bw::command_on(sequence_.has_begun() ? "resume" : "resume --from-start", dir_.path()));
     fail(why);
   }

@@ -12,7 +12,7 @@
 
 #include "runtime/system.hpp"
 #include "runtime/words.hpp"
-#include "storage/storage.hpp"
+#include "storage/lasting/lasting.hpp"
 
 // A job may use another version of CLI11, whose inline functions must not replace ours.
 #define CLI blockwork_cli
@@ -180,6 +180,12 @@ class Parser {
         text_in(&RunOptions::ledger_cert));
     add("--ledger-key", "FILE", "for https URLs: this client's private key",
         text_in(&RunOptions::ledger_key));
+    add("--lasting-copy", "DIR|s3://BUCKET/KEY|none",
+        "where a copy of the commits outlasts the machines (beside a shared ledger)",
+        [](RunOptions& options, Text text) {
+          check_lasting_copy_option(text);
+          options.lasting_copy = text;
+        });
     add_flag("--json", "print the outcome as one JSON object on standard output",
              &RunOptions::json);
     add_flag("--check", "run it several ways on this host, and look for flaws in its callbacks",

@@ -44,8 +44,10 @@ struct NodeOptions {
   int processes = 0;
   std::string share_with;
   std::vector<Address> peers;  // where they greet, in the order in which this machine asks them
-  std::string jobs_dir;    // empty unless the program may run several jobs; see job_sequence.hpp
-  bool is_slurms = false;  // `blockwork slurm` started it, and `jobs_dir` is that command's
+  std::string jobs_dir;      // empty unless the program may run several jobs; see job_sequence.hpp
+  bool is_slurms = false;    // `blockwork slurm` started it, and `jobs_dir` is that command's
+  std::string lasting_copy;  // it overrides the program's
+  std::string private_parent;  // the folder above the store, if that is the job's
 };
 
 // What `blockwork resume` runs.

@@ -59,12 +59,13 @@ struct VoidResult : JobFailed {
 
 // Returns the machine that has published the job, once one has. Throws as the next does.
 // A resume gives up on a result that has only one holder, if that is gone and a commit is left.
+// With `needs_no_holder`, any launch gives up on any result whose holders are gone.
 // Otherwise `if_abandoned` may throw an error of its own once every holder is silent. A machine
 // that took part may hear of the publication from the node in `machines`.
 std::string await_publication(const Outputs& outputs, const Record& record, Registers& registers,
                               bool took_part, bool is_resume = false,
                               const std::function<void()>& if_abandoned = {},
-                              Machines* machines = nullptr);
+                              Machines* machines = nullptr, bool needs_no_holder = false);
 
 // Whether a resume without the holder of this record's result may give that up, or has done so.
 bool may_go_back_to_commit(const Record& record, const LedgerPlace& place,

@@ -33,6 +33,10 @@ class OutputFiles {
   void follow(Hash head);
   bool set_stripe_holders(const StripeHolders& holders);  // see StripeReader::set_holders
   StripeReader& stripe_reader() { return *stripes_; }     // if one was given
+  // For OnAbsent: the stripe's pieces are from now on looked for in its holders' stores first.
+  void read_stripe_from(LogId stripe, std::vector<fs::path> stores) {
+    stripe_stores_.try_emplace(stripe, std::move(stores));
+  }
 
   // Tells which of the pieces beside the outputs are still needed. The others are removed.
   void on_record(const Record& record);
@@ -68,6 +72,7 @@ class OutputFiles {
   Outputs outputs_;
   StoreReader stores_;
   std::unique_ptr<StripeReader> stripes_;
+  std::map<LogId, StoreReader> stripe_stores_;
   OutputLog log_;
   std::vector<std::unique_ptr<OutputWriter>> writers_;  // one for each output, or none
   std::vector<OutputPiece> written_;                    // to those

@@ -4,6 +4,7 @@
 
 #include "launcher/stripe_server.hpp"
 #include "storage/ledger/registers.hpp"
+#include "storage/store/run_mark.hpp"
 
 namespace bw {
 namespace {
@@ -13,6 +14,15 @@ std::string holders_of(const Record& record, LogId stripe) {
   for (const MachineId holder : record.outcome->stripes.at(stripe).holders)
     names.push_back(record.view->member(holder).node.name);
   return fmt::format("{}", fmt::join(names, " or "));
+}
+
+std::vector<fs::path> visible_stores_of(const Record& record, LogId stripe) {
+  std::vector<fs::path> stores;
+  for (const MachineId holder : record.outcome->stripes.at(stripe).holders) {
+    const fs::path store = record.view->member(holder).node.store;
+    if (storage::run_of_store(store) == record.run) stores.push_back(store);
+  }
+  return stores;
 }
 
 }  // namespace
@@ -26,6 +36,10 @@ void StripeWait::on_absent(const OutputPiece& piece) {
   const Time now = clock_.now();
   if (std::exchange(awaited_, piece.hash) != piece.hash) awaited_since_ = now;
   if (now - std::max(awaited_since_, looked_at_) < Timeouts::ledger_retry) return;
+  if (job_.setup.lasting.reads_orphaned_stores) {
+    if (auto stores = visible_stores_of(record_, piece.stripe); !stores.empty())
+      outputs_.read_stripe_from(piece.stripe, std::move(stores));
+  }
   if (!registers_)
     registers_ = storage::open_registers(job_.setup.ledger, job_.file.node->share_with);
   const bool has_port = outputs_.set_stripe_holders(find_stripe_holders(record_, registers_.get()));

@@ -14,6 +14,8 @@ struct NodeContext {
   const Settings settings;
   const NodeInfo self;
   NodeHost& host;
+  // Takes the place of a BlobsWanted message, for a lasting_source().
+  std::function<void(Hash manifest, const std::vector<Hash>& blobs)> retrieve{};
 
   // This clock counts only the time for which the node has been running. So a node that was paused
   // or starved does not conclude, when it wakes, that all the others have timed out.

@@ -59,6 +59,7 @@ class Coordinator {
   OutputDriver output_;
   CheckpointDriver checkpoints_;
   CommitPlanner commits_;
+  CopyPlanner copies_{context_, record()};
   MovePlanner moves_;
   ScheduleChooser schedules_;
   ResultCollector result_;

@@ -19,6 +19,8 @@ std::string_view name_of(Event event) {
     case Event::checkpoint_dropped: return "checkpoint-dropped";
     case Event::commit: return "commit";
     case Event::repair: return "repair";
+    case Event::lasting_copy: return "lasting-copy";
+    case Event::lasting_lags: return "lasting-lags";
     case Event::schedule: return "schedule";
     case Event::round: return "round";
     case Event::result_made: return "result-made";
@@ -44,6 +46,7 @@ std::string_view name_of(Event event) {
     case Event::replica_damaged: return "replica-damaged";
     case Event::blob_damaged: return "blob-damaged";
     case Event::transfer_timeout: return "transfer-timeout";
+    case Event::retrieval: return "retrieval";
     case Event::output_writer: return "output-writer";
     case Event::stripe: return "stripe";
     case Event::output_damaged: return "output-damaged";

@@ -22,10 +22,12 @@ enum class Event : std::uint8_t {
   checkpoint,  // The round of a checkpoint is announced.
   checkpoint_dropped,
   commit,
-  repair,       // The record lists more holders for the last commit.
-  schedule,     // A schedule is chosen for a merge.
-  round,        // Every block has finished one of the first rounds.
-  result_made,  // Every part of the result has been made, and waits for its replicas.
+  repair,        // The record lists more holders for the last commit.
+  lasting_copy,  // A commit is wholly in the lasting place.
+  lasting_lags,  // The lasting place fails, or is slow.
+  schedule,      // A schedule is chosen for a merge.
+  round,         // Every block has finished one of the first rounds.
+  result_made,   // Every part of the result has been made, and waits for its replicas.
   quarantine,
   release,    // A quarantine ends.
   duplicate,  // Idle machines make another attempt at a segment.
@@ -50,6 +52,7 @@ enum class Event : std::uint8_t {
   replica_damaged,
   blob_damaged,  // A blob from another machine did not match its checksum.
   transfer_timeout,
+  retrieval,       // This machine fetches what no live machine holds.
   output_writer,   // This machine is to write the output files.
   stripe,          // This machine is to keep a stripe of the output.
   output_damaged,  // This machine's replica of the output is incomplete.

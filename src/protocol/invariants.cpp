@@ -43,6 +43,22 @@ bool has_enough_holders(const Commit& commit, const View& view) {
          std::ranges::all_of(commit.stripes, is_replicated, &Stripes::value_type::second);
 }
 
+bool lasting_commit_is_of_this_history(const Record& record) {
+  return !record.lasting ||
+         (record.commit && record.lasting->generation <= record.commit->generation &&
+          record.lasting->round <= record.commit->round);
+}
+
+// The sweeper relies on this: see lasting/sweeper.hpp.
+bool copies_follow_each_other(const Record& before, const Record& next) {
+  if (!next.lasting || next.lasting == before.lasting) return true;
+  const LastingCopy& copy = next.lasting->copy;
+  const auto is_copied = [&](const Shard* part) { return copy.indexes.contains(part->manifest); };
+  return std::ranges::all_of(next.lasting->parts(), is_copied) && copy.began_in <= before.version &&
+         (!before.lasting || (before.lasting->copy.began_in < copy.began_in &&
+                              before.lasting->generation <= next.lasting->generation));
+}
+
 bool counters_rise_with_each_change(const Record& before, const Record& next) {
   const bool is_new_view = next.view != before.view;
   if (next.view->epoch != before.view->epoch + (is_new_view ? 1 : 0)) return false;
@@ -119,6 +135,8 @@ void require_valid_successor(const Record& before, const Record& next, std::uint
   BW_REQUIRE(!before.outcome && next.run == before.run);
   BW_REQUIRE(committed_round_never_falls(before, next));
   BW_REQUIRE(counters_rise_with_each_change(before, next));
+  BW_REQUIRE(lasting_commit_is_of_this_history(next));
+  BW_REQUIRE(copies_follow_each_other(before, next));
   BW_REQUIRE(keeps_every_schedule(before, next));
   BW_REQUIRE(keeps_no_work_of_another_launch(before, next));
   if (is_new_commit(before, next)) {

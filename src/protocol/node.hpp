@@ -1,6 +1,7 @@
 #pragma once
 
 #include "protocol/coordinator.hpp"
+#include "protocol/lasting/lasting_client.hpp"
 #include "protocol/ledger_view.hpp"
 #include "protocol/node/leader_election.hpp"
 #include "protocol/node/link_trackers.hpp"
@@ -64,6 +65,8 @@ class Node {
   Saver saver_;
   Restorer restorer_;
   OutputReplicas output_{context_, replica_manager_, [this] { send_heartbeat(); }};
+  LastingClient lasting_{context_, replica_manager_, [this](const BlobGiven& one) { on_blob(one); },
+                         [this] { send_heartbeat(); }};
   std::optional<Keeper> keeper_;  // in a job that slides
   std::optional<Coordinator> coordinator_;
 

@@ -47,6 +47,12 @@ std::vector<const Shard*> Commit::logs() const {
   return all;
 }
 
+std::vector<const Shard*> Commit::parts() const {
+  std::vector<const Shard*> all = logs();
+  for (const Shard& shard : shards) all.push_back(&shard);
+  return all;
+}
+
 void validate(const Record& record) {
   const auto check = [](bool holds) {
     if (!holds) throw Malformed("the ledger's record contradicts itself");
@@ -77,6 +83,10 @@ void validate(const Record& record) {
   };
   if (record.commit) check_stripes(record.commit->stripes);
   if (record.outcome) check_stripes(record.outcome->stripes);
+  for (const Shard* part : record.lasting ? record.lasting->parts() : std::vector<const Shard*>()) {
+    check_shard(*part);
+    check(record.commit && record.lasting->copy.indexes.contains(part->manifest));
+  }
   for (const Incident& incident : record.health.incidents) check(incident.site.has_value());
   for (const auto& [machine, history] : record.health.machines) {
     check(history.last.site || history.last.kind != Incident::Kind::hung);

@@ -52,7 +52,8 @@ void Relay::on_record(const Record& before, const Record& now) {
       relay_ = group.back()->address;
     }
   }
-  const Update update = make_update(now, before.version, same_view, before.commit == now.commit);
+  const Update update = make_update(now, before.version, same_view,
+                                    before.commit == now.commit && before.lasting == now.lasting);
   for (const Address& child : children) context_.host.send(child, Lane::control, update);
   children_ = std::move(children);
 }
@@ -124,7 +125,7 @@ void Relay::on_broken(const Address& node) {
 Update make_update(Record record, std::uint64_t base, bool same_view, bool same_commit) {
   same_commit = same_commit && record.commit;
   if (same_view) record.view = nullptr;
-  if (same_commit) record.commit = nullptr;
+  if (same_commit) record.commit = record.lasting = nullptr;
   const bool needs_base = same_view || same_commit;
   return {std::move(record), same_commit, needs_base ? base : 0};
 }
@@ -133,6 +134,7 @@ std::optional<Record> apply_update(Update update, const Record& known) {
   if (known.version < update.base || known.version >= update.record.version) return std::nullopt;
   if (!update.record.view) update.record.view = known.view;
   if (update.same_commit) update.record.commit = known.commit;
+  if (update.same_commit) update.record.lasting = known.lasting;
   return std::move(update.record);
 }
 

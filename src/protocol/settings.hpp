@@ -46,6 +46,9 @@ struct Settings {
   // The replicas of the main log keep this much of the output themselves. So either can write a
   // small output without the help of other machines.
   std::uint64_t whole_output_bytes = std::uint64_t{64} << 20;
+  bool has_lasting_place = false;
+  // An object of the lasting copy takes no more blobs once it has this size.
+  std::uint64_t lasting_object_bytes = std::uint64_t{16} << 20;
   // For a program's later job whose input is not re-readable, if only two machines survived the job
   // before. One that has died since must not stop the program, any more than if it had died then.
   bool may_be_last_survivor = false;

@@ -176,6 +176,20 @@ struct Timeouts {
   // The writer asks a stripe's other holder for a piece that has not come in this time.
   static constexpr Duration slow_piece = 250ms;
 
+  // ---- The lasting copy
+
+  // A copy takes about three requests for each shard or log, and S3 allows 5,500 a second.
+  static constexpr Duration min_copy_interval(std::size_t parts) {
+    return std::max<Duration>(1s, 3ms * parts);
+  }
+  static constexpr Duration min_sweep_interval = 3s;
+  // A copy or a retrieval that has failed is tried again after this long at the soonest.
+  static constexpr Duration lasting_retry = 1s;
+  // A copy that has taken this long is reported. An upload is given up once no object has been
+  // written for the second time.
+  static constexpr Duration slow_copy = 20s;
+  constexpr Duration upload_stalled() const { return 2 * disk; }
+
   // ---- Disks
 
   // A disk that has refused a write is tried again this often.

@@ -37,6 +37,10 @@ std::vector<std::string> HealthNews::take(const Status& status) {
     lines.push_back(machine + " is out of quarantine");
   }
 
+  if (const bool lags = !status.lasting_trouble.empty(); !std::exchange(copy_lags_, lags) && lags)
+    lines.push_back("warning: the job goes on, but its lasting copy lags: " +
+                    status.lasting_trouble);
+
   const auto announced = std::exchange(long_callbacks_, {});
   for (const LongCallback& one : status.long_callbacks) {
     if (!one.is_outlier || std::chrono::duration<float>(one.seconds) < Timeouts::min_hang / 3)

@@ -20,6 +20,7 @@ class HealthNews {
   std::optional<Clock::time_point> first_exception_at_;
   std::map<std::string, std::uint32_t> quarantined_;  // after how many failures
   std::set<std::tuple<MachineId, BlockId, Round>> long_callbacks_;
+  bool copy_lags_ = false;
 };
 
 }  // namespace bw

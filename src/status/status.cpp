@@ -56,6 +56,7 @@ void add_status(Status& status, const CoordinatorStatus& coordinator_status, con
     status.state = coordinator_status.state;  // only the record ends a job
   status.progress = coordinator_status.progress;
   status.saving = coordinator_status.saving;
+  status.lasting_trouble = coordinator_status.lasting_trouble;
   status.waiting_for =
       coordinator_status.cannot_write
           ? fmt::format("the ledger to take writes from {}; is it full, or read-only there?",
@@ -193,6 +194,7 @@ Status status_of(const LedgerReading& reading) {
   }
   if (record.commit && record.commit->replicated) status.committed_round = record.commit->round;
   if (record.commit) status.round = record.commit->round;
+  if (record.lasting) status.lasting_round = record.lasting->round;
   if (record.view->started()) {  // until a coordinator status says more
     status.state = record.counters.recoveries > 0 ? JobState::recovering : JobState::running;
   }
@@ -330,6 +332,8 @@ std::string as_json(const Status& status) {
       {"commits", status.counters.commits},
       {"recoveries", status.counters.recoveries},
       {"blocks_moved", status.counters.blocks_moved}};
+  if (status.lasting_round) all["lasting_round"] = status.lasting_round->value;
+  if (!status.lasting_trouble.empty()) all["lasting_trouble"] = status.lasting_trouble;
   if (!status.waiting_for.empty()) all["waiting_for"] = status.waiting_for;
   if (status.is_program_unfinished) all["program_unfinished"] = true;
   if (!status.no_room.empty()) all["reason"] = status.no_room;
@@ -359,6 +363,8 @@ std::string as_text(const Status& status) {
   line("round", status.round.value);
   line("committed",
        status.committed_round ? std::to_string(status.committed_round->value) : "none");
+  if (status.lasting_round) line("lasting", status.lasting_round->value);
+  if (!status.lasting_trouble.empty()) line("lasting", "lags: " + status.lasting_trouble);
   if (const std::uint64_t rounds = unsaved_rounds(status); rounds > 0) {
     line("unsaved", fmt::format("{} round{}, {:.0f} s of work", rounds, rounds == 1 ? "" : "s",
                                 status.unsaved.count()));

@@ -27,6 +27,8 @@ struct Status {
   bool is_program_unfinished = false;  // although this job of it is done
   Round round;
   std::optional<Round> committed_round;
+  std::optional<Round> lasting_round;  // of the commit that is in the lasting place
+  std::string lasting_trouble;
   float progress = 0;
   bool saving = true;
   bool does_commit_count = true;  // see as_shown()

@@ -6,7 +6,7 @@ namespace bw {
 // commit for a new one does no harm.
 void RecordVersions::on_record(const Record& before, const Record& after) {
   if (!before.view || before.view->epoch != after.view->epoch) view = after.version;
-  if (before.commit != after.commit) commit = after.version;
+  if (before.commit != after.commit || before.lasting != after.lasting) commit = after.version;
 }
 
 ClusterSnapshot::ClusterSnapshot(const NodeContext& context, const Record& record,

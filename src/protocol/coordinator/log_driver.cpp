@@ -152,12 +152,16 @@ void LogDriver::set_makers(Round through, std::vector<OutputAssignment::Maker> m
 void LogDriver::find_committed(const ClusterSnapshot& cluster) {
   holders_.clear();
   damaged_holders_.clear();
+  retrievers_.clear();
   is_missing_ = false;
   if (!cluster.record.commit) return;
   const Shard& committed = cluster.record.commit->log(log_);
   if (committed.manifest == Hash()) return;
   const std::vector<MachineId>& whole = cluster.replicas.holders(committed.manifest);
-  is_missing_ = whole.empty();
+  is_missing_ = !cluster.replicas.can_be_had(committed);
+  committed_head_ = committed.manifest;
+  if (whole.empty())
+    damaged_holders_ = retrievers_ = cluster.replicas.sources().retrievers(committed, replicas_);
   for (const MachineId machine : whole.empty() ? committed.holders : whole) {
     const PeerState* peer = cluster.replicas.peer(machine);
     if (peer == nullptr) continue;
@@ -168,7 +172,7 @@ void LogDriver::find_committed(const ClusterSnapshot& cluster) {
   const auto seems_dead = [&](const auto& holder) {
     return cluster.seems_dead(*cluster.replicas.peer(holder.first));
   };
-  if (!is_missing_ && !std::ranges::all_of(holders_, seems_dead))
+  if (!whole.empty() && !std::ranges::all_of(holders_, seems_dead))
     std::erase_if(holders_, seems_dead);
 }
 
@@ -208,6 +212,8 @@ std::optional<OutputAssignment> LogDriver::assignment_of(MachineId machine) cons
   if (!is_replica && std::ranges::count(damaged_holders_, machine) == 0) return std::nullopt;
   OutputAssignment assignment = is_replica ? assignment_ : OutputAssignment();
   assignment.rank = is_replica ? rank : UINT32_MAX;
+  if (std::ranges::count(retrievers_, machine) > 0)
+    assignment.committed_on.push_back(lasting_source(committed_head_));
   for (const auto& [holder, address] : holders_) {
     if (holder != machine) assignment.committed_on.push_back(address);
   }

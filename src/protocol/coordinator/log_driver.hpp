@@ -34,7 +34,7 @@ class LogDriver {
 
   const std::vector<MachineId>& replicas() const { return replicas_; }
   const std::vector<MachineId>& damaged_holders() const { return damaged_holders_; }
-  bool is_missing() const { return is_missing_; }  // no live machine has the commit's log whole
+  bool is_missing() const { return is_missing_; }  // the commit's log cannot be had
   std::optional<OutputAssignment> assignment_of(MachineId machine) const;
 
   // Describes this stripe as a source of pieces for the main log, and lowers `through` to the last
@@ -58,6 +58,8 @@ class LogDriver {
   std::map<MachineId, Address> holders_;  // of the commit's log, or of what is left of it
   // If no holder has the whole log, these fetch what they lack from each other.
   std::vector<MachineId> damaged_holders_;
+  std::vector<MachineId> retrievers_;  // those of them that are to retrieve it as well
+  Hash committed_head_;
   bool is_missing_ = false;
 };
 

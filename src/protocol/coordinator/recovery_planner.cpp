@@ -45,7 +45,7 @@ BlockRanges find_missing(const ClusterSnapshot& cluster, const ReplicaMap& repli
   if (!commit || cluster.record.start_over) return {};
   // No block can go on without the output that the commit covers.
   for (const Shard* log : commit->logs()) {
-    if (replicas.holders(log->manifest).empty()) return cluster.every_block();
+    if (!replicas.can_be_had(*log)) return cluster.every_block();
   }
   std::set<Hash> being_restored;
   for (const auto& [machine, heartbeat] : cluster.heartbeats) {
@@ -54,7 +54,7 @@ BlockRanges find_missing(const ClusterSnapshot& cluster, const ReplicaMap& repli
   std::vector<BlockRange> without_replica;
   bool is_wanted = false;
   for (const Shard& shard : commit->shards) {
-    if (!replicas.holders(shard.manifest).empty()) continue;
+    if (replicas.can_be_had(shard)) continue;
     without_replica.insert(without_replica.end(), shard.blocks.begin(), shard.blocks.end());
     is_wanted =
         is_wanted || !intersection(shard.blocks, to_restore).empty() ||
@@ -148,7 +148,7 @@ std::optional<Record> RecoveryPlanner::plan(const ClusterSnapshot& cluster, Epoc
   const BlockRanges missing =
       find_missing(cluster, replicas, change.kind == Kind::rollback ? everything : lost);
   if (!missing.empty()) {
-    pause(cluster, missing);
+    if (!replicas.sources().is_looking()) pause(cluster, missing);
     return std::nullopt;
   }
   // The restore goes on, but a pause ends only once it has succeeded.

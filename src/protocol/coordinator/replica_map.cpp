@@ -20,7 +20,8 @@ std::vector<std::size_t> places_by_name(const View& view) {
 
 ReplicaMap::ReplicaMap(const FailureDetector& detector, const Standings& standings,
                        const View& view, const Record& record, Time now)
-    : present_(view.members.size()),
+    : sources_(record),
+      present_(view.members.size()),
       up_to_date_(view.members.size()),
       places_(places_by_name(view)) {
   for (MachineId machine; machine.value < view.members.size(); machine = machine + 1) {
@@ -35,6 +36,19 @@ ReplicaMap::ReplicaMap(const FailureDetector& detector, const Standings& standin
     (replicas == Standing::Replicas::none ? flapping_ : targets_).push_back(machine);
     if (replicas == Standing::Replicas::welcome) preferred_.push_back(machine);
   }
+  if (record.commit) find_sources(*record.commit);
+}
+
+void ReplicaMap::find_sources(const Commit& commit) {
+  std::vector<const Shard*> unheld = commit.parts();
+  std::erase_if(unheld, [&](const Shard* shard) { return holders_.contains(shard->manifest); });
+  for (MachineId machine; machine.value < present_.size() && !unheld.empty();
+       machine = machine + 1) {
+    if (peer(machine) == nullptr) continue;
+    sources_.add_machine(machine, *peer(machine)->heartbeat,
+                         std::ranges::binary_search(preferred_, machine));
+  }
+  for (const Shard* shard : unheld) sources_.add_unheld(*shard);
 }
 
 const std::vector<MachineId>& ReplicaMap::holders(Hash manifest) const {
@@ -43,13 +57,13 @@ const std::vector<MachineId>& ReplicaMap::holders(Hash manifest) const {
   return found == holders_.end() ? nobody : found->second;
 }
 
-std::vector<MachineId> ReplicaMap::lasting_holders(Hash manifest) const {
-  std::vector<MachineId> lasting = holders(manifest);
-  std::erase_if(lasting, [&](MachineId holder) { return !up_to_date_[holder.value]; });
-  std::erase_if(lasting, [&](MachineId holder) {
+std::vector<MachineId> ReplicaMap::confirmed_holders(Hash manifest) const {
+  std::vector<MachineId> confirmed = holders(manifest);
+  std::erase_if(confirmed, [&](MachineId holder) { return !up_to_date_[holder.value]; });
+  std::erase_if(confirmed, [&](MachineId holder) {
     return peer(holder)->heartbeat->store.unconfirmed.contains(manifest);
   });
-  return lasting;
+  return confirmed;
 }
 
 std::vector<MachineId> ReplicaMap::by_name(std::vector<MachineId> machines) const {

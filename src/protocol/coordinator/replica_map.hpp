@@ -2,6 +2,7 @@
 
 #include "protocol/coordinator/failure_detector.hpp"
 #include "protocol/coordinator/standing.hpp"
+#include "protocol/lasting/lasting_sources.hpp"
 
 namespace bw {
 
@@ -17,7 +18,13 @@ class ReplicaMap {
   const std::vector<MachineId>& holders(Hash manifest) const;
   // Only those of them that have confirmed it in the present generation. A node that is behind may
   // hold the same content for an earlier checkpoint, and be about to delete it.
-  std::vector<MachineId> lasting_holders(Hash manifest) const;
+  std::vector<MachineId> confirmed_holders(Hash manifest) const;
+
+  // Whether a machine holds it, or one can retrieve it.
+  bool can_be_had(const Shard& shard) const {
+    return !holders(shard.manifest).empty() || sources_.can_give(shard);
+  }
+  const LastingSources& sources() const { return sources_; }
 
   // A target is a live member that is present and can take replicas. Its Standing may make it a
   // preferred target, or else flapping, and then it is no target. Each list is by rising id.
@@ -36,7 +43,10 @@ class ReplicaMap {
   std::shared_ptr<const Commit> with_holders(const std::shared_ptr<const Commit>& commit) const;
 
  private:
+  void find_sources(const Commit& commit);
+
   std::map<Hash, std::vector<MachineId>> holders_;
+  LastingSources sources_;
   std::vector<const PeerState*> present_;  // by machine; null if it is not
   std::vector<bool> up_to_date_;           // by machine: whether it knows the present generation
   std::vector<std::size_t> places_;

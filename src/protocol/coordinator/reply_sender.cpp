@@ -44,14 +44,17 @@ void ReplySender::send_to(const ClusterSnapshot& cluster, const Contents& conten
                        .slowest = contents.slowest,
                        .is_unheard = is_member && peer.silent_at,
                        .has_heartbeat = peer.heartbeat.has_value()};
+  if (cluster.absences.settled) reply.lasting.orphans = cluster.replicas.sources().orphans();
   if (peer.machine) {
     const auto requests = contents.requests.find(*peer.machine);
     if (requests != contents.requests.end()) reply.replicate_requests = requests->second;
     reply.output = contents.output.assignments_of(*peer.machine);
+    reply.lasting.upload = contents.copies.request_to(*peer.machine);
     if (contents.dealer != nullptr) reply.deal = contents.dealer->deal_of(*peer.machine);
   }
   const auto gist = [](const HeartbeatReply& one) {
-    return std::tie(one.version, one.checkpoint, one.replicate_requests, one.output, one.deal);
+    return std::tie(one.version, one.checkpoint, one.replicate_requests, one.output, one.lasting,
+                    one.deal);
   };
   // Replies that only repeat themselves fall due together, so that they share their batches.
   const Duration interval = context_.timeouts().heartbeat();

@@ -4,6 +4,7 @@
 
 #include "protocol/coordinator/output_driver.hpp"
 #include "protocol/coordinator/replica_planner.hpp"
+#include "protocol/lasting/copy_planner.hpp"
 #include "protocol/segments/dealer.hpp"
 
 namespace bw {
@@ -17,6 +18,7 @@ class ReplySender {
     Checkpoint checkpoint;
     const ReplicaPlanner::Requests& requests;
     const OutputDriver& output;
+    const CopyPlanner& copies;
     bool ledger_unreachable = false;
     bool is_paused = false;
     Round slowest{};

@@ -78,7 +78,8 @@ void StatusPublisher::publish(const ClusterSnapshot& cluster, const Situation& s
              .heard = cluster.detector.count_heard(),
              .cannot_write = situation.cannot_write,
              .awaits_second_store = situation.awaits_second_store,
-             .awaits_word = situation.awaits_word};
+             .awaits_word = situation.awaits_word,
+             .lasting_trouble = situation.lasting_trouble};
   if (situation.missing.empty()) status_.missing_logs.clear();
   if (state == JobState::running || state == JobState::recovering) {
     status_.waiting_for = standstill_.review(cluster, total, situation.demands);

@@ -20,6 +20,7 @@ class StatusPublisher {
     bool cannot_write = false;
     bool awaits_second_store = false;
     bool awaits_word = false;
+    std::string lasting_trouble{};
     Standstill::Demands demands{};
     const Dealer* dealer = nullptr;
   };

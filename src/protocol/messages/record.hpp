@@ -11,7 +11,7 @@ namespace bw {
 // large, so each is left out if it has not changed since version `base`.
 struct Update {
   Record record;             // its view is null if that is left out
-  bool same_commit = false;  // the commit is left out
+  bool same_commit = false;  // the commit and the lasting one are left out
   std::uint64_t base = 0;
 };
 

@@ -12,8 +12,11 @@ constexpr std::uint64_t slowest_bytes_per_second = 4 << 20;
 
 void Transfer::set_sources(std::vector<Address> sources) {
   if (sources == sources_) return;
+  // If all of the old sources are dead, trying each again would take ever longer.
+  const bool has_better =
+      !has_answered_ && !sources.empty() && std::ranges::count(sources_, sources.front()) == 0;
   const std::optional<Address> current =
-      sources_.empty() ? std::nullopt : std::optional(sources_[attempt_ % sources_.size()]);
+      sources_.empty() || has_better ? std::nullopt : std::optional(source());
   sources_ = std::move(sources);
   const auto kept = std::ranges::find(sources_, current);
   if (kept != sources_.end()) {
@@ -45,7 +48,9 @@ void Transfer::ask() {
     request.hashes.push_back(hash);
   }
   if (request.hashes.empty()) return;
-  context_.host.send(sources_[attempt_ % sources_.size()], Lane::bulk, std::move(request));
+  if (const std::optional<Hash> manifest = manifest_of_source(source()))
+    return context_.retrieve(*manifest, request.hashes);
+  context_.host.send(source(), Lane::bulk, std::move(request));
 }
 
 void Transfer::on_blob(const BlobGiven& given) {
@@ -63,6 +68,7 @@ void Transfer::on_blob(const BlobGiven& given) {
   }
   heard_at_ = context_.now;
   failures_in_a_row_ = 0;
+  has_answered_ = true;
   sink_({given.hash, *given.blob, given.checksum}, guard_.guard([this, bytes] {
     bytes_in_sink_ -= bytes;
     ask();
@@ -70,7 +76,7 @@ void Transfer::on_blob(const BlobGiven& given) {
 }
 
 void Transfer::on_broken(const Address& node) {
-  if (!asked_.empty() && node == sources_[attempt_ % sources_.size()]) try_next_source();
+  if (!asked_.empty() && node == source()) try_next_source();
 }
 
 void Transfer::tick() {
@@ -84,6 +90,7 @@ void Transfer::tick() {
 // The timeout grows with each failure, so that a very slow source is not asked for the same blobs
 // for ever. The allowance for congestion does not grow with them, since it may explain them.
 Duration Transfer::timeout() const {
+  if (manifest_of_source(source())) return context_.timeouts().disk;
   const Duration once =
       Timeouts::min_transfer_timeout +
       std::chrono::seconds((bytes_asked_ + others_bytes_) / slowest_bytes_per_second);
@@ -109,6 +116,7 @@ void Transfer::try_next_source() {
   asked_.clear();
   bytes_asked_ = 0;
   ++attempt_;
+  has_answered_ = false;
   if (++failures_in_a_row_ >= sources_.size())
     resume_at_ = context_.now + context_.timeouts().heartbeat();
 }

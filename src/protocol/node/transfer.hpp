@@ -31,6 +31,7 @@ class Transfer {
   void tick();
 
  private:
+  const Address& source() const { return sources_[attempt_ % sources_.size()]; }
   void try_next_source();
   Duration timeout() const;
   Duration slowest_answer() const;
@@ -40,6 +41,7 @@ class Transfer {
   std::vector<Address> sources_;
   std::size_t attempt_ = 0;
   std::size_t failures_in_a_row_ = 0;
+  bool has_answered_ = false;             // the present source has given a blob
   std::map<Hash, std::uint64_t> wanted_;  // with the bytes that each counts toward the window
   std::deque<Hash> to_ask_;
   std::set<Hash> asked_;

@@ -51,6 +51,9 @@ class NodeProcess final : public NodeHost {
         stored_run_(storage::run_of_store(machine.store)),
         stored_marks_(storage::save_marks(machine.store)),
         ledger_(open_ledger(job.ledger, post())),
+        lasting_setup_(job.lasting),
+        orphaned_stores_(job.lasting.reads_orphaned_stores ? open_orphaned_stores(post())
+                                                           : nullptr),
         probes_(job.secret, self_.instance, bound_endpoint(listening.get()),
                 [this](const Probe& probe) {
                   asio::post(io_, [this, probe] { node_.on_probe(probe); });
@@ -86,6 +89,12 @@ class NodeProcess final : public NodeHost {
   std::optional<RunId> stored_run() override { return stored_run_; }
   std::span<const SaveMark> stored_marks() override { return stored_marks_; }
   Ledger& ledger() override { return *ledger_; }
+  LastingPlace* lasting_place(RunId run) override {
+    if (!lasting_place_ && !lasting_setup_.place.empty())
+      lasting_place_ = open_lasting_place(lasting_setup_, run, post());
+    return lasting_place_.get();
+  }
+  OrphanedStores* orphaned_stores() override { return orphaned_stores_.get(); }
   void send_probe(const Address& node, const Probe& probe) override {
     probes_.send(tcp_endpoint(node.host, node.port), probe);
   }
@@ -241,6 +250,9 @@ class NodeProcess final : public NodeHost {
   std::optional<RunId> stored_run_;
   std::vector<SaveMark> stored_marks_;
   std::unique_ptr<Ledger> ledger_;
+  LastingSetup lasting_setup_;
+  std::unique_ptr<LastingPlace> lasting_place_;
+  std::unique_ptr<OrphanedStores> orphaned_stores_;
   ProbeSocket probes_;
   TcpTransport transport_;
   std::map<std::pair<Address, Lane>, std::unique_ptr<Connection>> connections_;

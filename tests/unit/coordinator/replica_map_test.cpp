@@ -15,7 +15,7 @@ TEST(ReplicaMap, CountsAHolderAsLastingOnlyIfItIsPresentAndKnowsThisGeneration) 
         }
         const ReplicaMap replicas = c.snapshot().replicas;
         return names_of(replicas.holders(c.manifest_of(1))) + " / " +
-               names_of(replicas.lasting_holders(c.manifest_of(1)));
+               names_of(replicas.confirmed_holders(c.manifest_of(1)));
       });
 }
 

@@ -1,0 +1,50 @@
+#pragma once
+
+#include "protocol/lasting/index_reader.hpp"
+
+namespace bw {
+
+// Answers this node's own requests for the blobs of one shard or log that no live machine holds.
+// It looks in the lasting place first, and then in the orphaned stores.
+class Retrieval {
+ public:
+  struct Sources {
+    std::optional<BlobLocation> index;  // in the lasting place
+    OrphanedStores::Paths stores;
+  };
+  using Give = std::function<void(const BlobGiven&)>;
+
+  // `place` may be null. `give` is called later, once for each blob that is asked for.
+  Retrieval(NodeContext& context, LastingPlace* place, Give give);
+
+  void set_sources(Sources sources);
+  void serve(const std::vector<Hash>& hashes);
+  void tick();
+
+  bool is_failing() const;  // some blob could not be had at the last try, or takes far too long
+
+ private:
+  void on_index(const BlobLocation& index, IndexReader::Result result);
+  void read_waiting();
+  void read_range(std::vector<BlobLocation> range);
+  void read_from_stores(const std::vector<Hash>& hashes);
+  std::vector<Hash> give(const std::vector<Blob>& blobs, std::vector<Hash> wanted);
+  void refuse(const std::vector<Hash>& hashes);
+
+  NodeContext& context_;
+  LastingPlace* place_;
+  Give give_;
+  Sources sources_;
+  std::optional<IndexReader> reader_;
+  std::optional<BlobLocation> index_read_;  // from which `locations_` are
+  std::map<Hash, BlobLocation> locations_;
+  std::set<Hash> open_;        // asked for, and not answered yet
+  std::vector<Hash> waiting_;  // for the index
+  std::vector<Hash> to_refuse_;
+  std::set<Hash> lacking_;
+  Time answered_at_{};
+  Time refuse_at_{};
+  CallbackGuard guard_;
+};
+
+}  // namespace bw
