@@ -1,5 +1,7 @@
 #include "fault_kinds.hpp"
 
+#include "lasting_faults.hpp"
+
 namespace bw::sim {
 namespace {
 
@@ -297,6 +299,8 @@ constexpr std::array fault_kinds{
     FaultKind{"corrupt-disk", 2, true, corrupt_disk},
     FaultKind{"old-disk", 2, false, old_disk},
     FaultKind{"blackout", 2, false, blackout},
+    FaultKind{"turnover", 0, true, turnover},
+    FaultKind{"stalled-turnover", 0, true, stalled_turnover},
     FaultKind{"worker-crash", 3, false, worker_crash},
     FaultKind{"flapping-machine", 0, true, flapping_machine},
     FaultKind{"crashing-machine", 0, true, crashing_machine},
@@ -320,6 +324,11 @@ constexpr std::array fault_kinds{
     FaultKind{"ledger-partition", 1, true, ledger_partition},
     FaultKind{"ledger-down", 1, false, ledger_down},
     FaultKind{"ledger-flaky", 3, false, ledger_flaky},
+    FaultKind{"lasting-down", 0, true, lasting_down},
+    FaultKind{"lasting-flaky", 0, true, lasting_flaky},
+    FaultKind{"lasting-hung", 0, true, lasting_hung},
+    FaultKind{"lasting-out-of-reach", 0, true, lasting_out_of_reach},
+    FaultKind{"lasting-rot", 0, false, lasting_rot},
     FaultKind{"full-disk", 2, true, full_disk},
     FaultKind{"slow-disk", 1, true, slow_disk},
     FaultKind{"disk-rot", 1, false, disk_rot},

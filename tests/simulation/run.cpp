@@ -35,6 +35,7 @@ Run::Run(Scenario scenario, bool tracing)
 RunResult Run::finish() {
   world_.trace("{}", describe(scenario_));
   for (Machine& machine : world_.machines) {
+    if (machine.index + world_.hardware.spares >= world_.machines.size()) break;
     const auto late = scenario_.late.find(machine.index);
     const Duration delay =
         late != scenario_.late.end() ? late->second : world_.random.between(0ms, 20ms);

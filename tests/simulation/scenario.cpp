@@ -2,6 +2,8 @@
 
 #include <fmt/ranges.h>
 
+#include "lasting_faults.hpp"
+
 namespace bw::sim {
 namespace {
 
@@ -206,6 +208,15 @@ Scenario draw_scenario(std::uint64_t seed) {
     constexpr std::uint64_t count = (first_seed_with_sliding - first_seed_with_stripes) / 2;
     const bool slides = seed >= first_seed_with_stripes + count;
     return with_stripes(draw_scenario(seed % count + (slides ? first_seed_with_sliding : 0)));
+  }
+  if (constexpr std::uint64_t count = first_seed_with_a_lasting_copy;
+      seed >= count && seed < 4 * count) {
+    const std::array firsts{std::uint64_t{0}, first_seed_with_sliding,
+                            first_seed_with_stripes + seed % 2 * count};
+    Scenario scenario =
+        with_lasting_copy(draw_scenario(seed % count + firsts.at(seed / count - 1)));
+    scenario.hardware.draws_tickets = seed % 16 == 5;
+    return scenario;
   }
   Random random(mix(seed, 0));
   Scenario scenario{.seed = seed, .hardware = draw_hardware(random)};

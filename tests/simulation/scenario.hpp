@@ -29,6 +29,9 @@ inline constexpr std::uint64_t first_seed_with_spilling = 250'000'000;
 inline constexpr std::uint64_t first_seed_with_timeouts = 125'000'000;
 // From this seed on, within each eighth of a billion, a disk, the ledger or a firewall half works.
 inline constexpr std::uint64_t first_seed_with_a_partial_fault = 62'500'000;
+// From this seed on, the first ten billion scenarios come again with a lasting copy or shared
+// stores, and with fleets that turn over; then with a job that also slides; and then with stripes.
+inline constexpr std::uint64_t first_seed_with_a_lasting_copy = 10'000'000'000;
 // From this seed on, the first ten billion scenarios come again with an output that goes through
 // stripes, however small the job is; and then once more, with a job that also slides.
 inline constexpr std::uint64_t first_seed_with_stripes = 50'000'000'000;

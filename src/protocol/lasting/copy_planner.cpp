@@ -158,7 +158,8 @@ std::optional<Record> CopyPlanner::finish(const ClusterSnapshot& cluster) const 
   if (!open_ || !open_->is_complete()) return std::nullopt;
   cluster.note_if_recorded(
       Event::lasting_copy,
-      fmt::format("round {}, {} {} bytes, in {:.2f} s", open_->commit.round.value, open_->is_whole ? "whole, with" : "by adding",
+      fmt::format("round {}, {} {} bytes, in {:.2f} s", open_->commit.round.value,
+                  open_->is_whole ? "whole, with" : "by adding",
                   open_->log_bytes + open_->state_bytes,
                   Seconds(cluster.now - open_->began_at).count()));
   Record next = cluster.record;

@@ -44,6 +44,7 @@ std::unique_ptr<Checker> check_merges(const Truth& truth);    // promise 1
 std::unique_ptr<Checker> check_replicas(const Truth& truth);  // promise 2: where a commit is
 std::unique_ptr<Checker> check_commits(const Truth& truth);   // promise 2: what it holds
 std::unique_ptr<Checker> check_marks(const Truth& truth);     // promise 2: who remembers it
+std::unique_ptr<Checker> check_lasting(const Truth& truth);   // a commit outlasts all machines
 std::unique_ptr<Checker> check_rounds(const Truth& truth);    // promise 3
 std::unique_ptr<Checker> check_pauses(const Truth& truth);    // promise 4: when it waits
 std::unique_ptr<Checker> check_outcomes(const Truth& truth);  // promise 4: when it ends
@@ -66,7 +67,7 @@ inline std::vector<std::unique_ptr<Checker>> make_checkers(const Truth& truth) {
   for (const auto make :
        {check_merges, check_replicas, check_commits, check_rounds, check_pauses, check_outcomes,
         check_lead, check_restores, check_garbage, check_staging, check_recovery, check_launches,
-        check_liveness, check_marks, check_notes}) {
+        check_liveness, check_marks, check_lasting, check_notes}) {
     checkers.push_back(make(truth));
   }
   return checkers;

@@ -82,7 +82,7 @@ class Pauses : public Checker {
     if (!expect(record.commit != nullptr, "the job is paused with no commit to wait for")) return;
     expect(truth_.faults.struck().size() > 1 ||
                truth_.faults.struck()[0].find("partition") != std::string::npos ||
-               !record.commit->replicated,
+               truth_.faults.struck()[0].ends_with("turnover") || !record.commit->replicated,
            "one fault has lost committed blocks");
 
     if (may_be_out_of_reach()) return;
@@ -92,7 +92,8 @@ class Pauses : public Checker {
     std::vector<BlockRange> not_whole;
     for (const Shard& shard : truth_.shards_of(*record.commit)) {
       for (const ManifestEntry& entry : truth_.manifest(shard)) {
-        if (!seems_to_have_replica(entry.state)) gone.push_back({entry.block, entry.block + 1});
+        if (!seems_to_have_replica(entry.state) && !world_.lasting.seems_to_have(record, shard))
+          gone.push_back({entry.block, entry.block + 1});
       }
       if (!std::ranges::all_of(truth_.blobs_of(shard),
                                [&](Hash blob) { return holder_has(record, shard, blob); })) {

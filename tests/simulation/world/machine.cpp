@@ -27,8 +27,10 @@ void Machine::boot() {
   // A steady clock may start anywhere, also near zero.
   clock_offset_ = world_.random.between(0s, world_.random.one_in(2) ? 1s : 10000h) - world_.now();
   const auto port = static_cast<std::uint16_t>(world_.hardware.fixed_ports ? 1 : nodes_.size() + 1);
-  const NodeInfo info{
-      .name = name, .instance = NodeInstanceId(world_.random.next()), .address = {name, port}};
+  const NodeInfo info{.name = name,
+                      .instance = NodeInstanceId(world_.random.next()),
+                      .address = {name, port},
+                      .store = name};
   world_.trace("{} boots", name);
   nodes_.emplace_back(world_, *this, info).start();
 }

@@ -26,6 +26,7 @@ class Machine {
   Processor processor;  // for its node's messages; the workers yield to that
   int partition_from_ledger = 0;
   int cannot_write_ledger = 0;  // except for the status
+  int cannot_reach_lasting_place = 0;
   int blocks_datagrams = 0;
   bool is_given_word = false;  // its next node is started with --unchanged
   std::uint32_t slowness = 1;  // it is overloaded: callbacks take this many times as long

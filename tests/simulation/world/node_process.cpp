@@ -72,6 +72,14 @@ Congestion NodeProcess::take_measured_congestion() {
 
 Store& NodeProcess::store() { return machine.disk; }
 
+LastingPlace* NodeProcess::lasting_place(RunId /*run*/) {
+  return world_.settings.has_lasting_place ? &lasting_ : nullptr;
+}
+
+OrphanedStores* NodeProcess::orphaned_stores() {
+  return world_.hardware.store_sight != StoreSight::none ? &lasting_ : nullptr;
+}
+
 void NodeProcess::note(Event event, const std::string& detail) {
   world_.tell(&Observer::on_note, *this, event, detail);
   world_.event(name_of(event), &machine, detail);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "protocol/node.hpp"
+#include "world/lasting.hpp"
 #include "world/ledger.hpp"
 #include "world/worker_process.hpp"
 #include "world/writer.hpp"
@@ -43,6 +44,8 @@ class NodeProcess final : public Process, private NodeHost {
   Store& store() override;
   std::span<const SaveMark> stored_marks() override { return stored_marks_; }
   Ledger& ledger() override { return ledger_; }
+  LastingPlace* lasting_place(RunId run) override;
+  OrphanedStores* orphaned_stores() override;
   void send(const Address& node, Lane lane, NodeMessage message) override;
   void send_probe(const Address& node, const Probe& probe) override;
   void set_idle(bool is_idle) override { is_idle_ = is_idle; }
@@ -67,6 +70,7 @@ class NodeProcess final : public Process, private NodeHost {
 
   World& world_;
   LedgerClient ledger_;
+  LastingConnection lasting_{world_, *this};
   std::vector<SaveMark> stored_marks_;
   std::map<std::pair<Address, Lane>, Connection*> connections_;
   std::deque<WorkerProcess> workers_;

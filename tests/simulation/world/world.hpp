@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "protocol/settings.hpp"
+#include "world/lasting.hpp"
 #include "world/ledger.hpp"
 #include "world/machine.hpp"
 #include "world/network.hpp"
@@ -20,6 +21,8 @@ struct Hardware {
   bool weigh = false;                     // count the bytes of every message
   bool fixed_ports = true;                // a restarted node has its old address
   std::uint32_t memory_short_one_in = 0;  // of the times that a worker asks; 0 for never
+  std::size_t spares = 0;                 // the last so many machines do not start by themselves
+  StoreSight store_sight = StoreSight::none;
   Costs costs{};
   std::uint32_t peers = 0;       // the first so many machines greet the others; see `--peers`
   bool stale_greetings = false;  // with any record that the ledger has ever held
@@ -52,6 +55,7 @@ class World {
   Timeline timeline;
   Network network;
   LedgerService ledger{*this};
+  LastingService lasting{*this};
   std::deque<Machine> machines;
   WorkerProcess* running = nullptr;     // the worker whose callbacks may be called just now
   std::map<Hash, Bytes> blobs_written;  // to any disk, ever

@@ -1,0 +1,199 @@
+"""The lasting copy and orphaned stores: a job goes on although every machine has gone."""
+
+import os
+import re
+import signal
+import stat
+
+import pytest
+from fleets import Fleets
+from harness import BLOCKWORK, ROOT, blockwork, send_signal, wait_until
+from loads import Census
+from outputs import Writing
+from shim import FOR_EVER
+
+BUCKET = "s3://bucket/ledgers"
+
+
+def objects_in(folder):
+    return sorted(folder.glob("lasting-*/*-" + "?" * 16))
+
+
+def objects_in_bucket(s3):
+    return [url for url in s3.list() if "/lasting-" in url]
+
+
+@pytest.mark.parametrize("machines", [1, 4])
+def test_any_number_of_new_machines_go_on_from_a_shared_folder(jobs, load, machines):
+    fleets = Fleets(jobs, load).start(3)
+    saved = fleets.commit()
+    (folder,) = fleets.ledger.glob("lasting-*")
+    fleets.vanish()
+    assert {stat.S_IMODE(path.stat().st_mode) for path in [folder, *objects_in(fleets.ledger)]} == {0o700, 0o600}
+    fleets.start(machines).finish()
+    fleets.check_never_went_behind(saved)
+    assert fleets.events("retrieval") and not folder.exists()
+
+
+def test_two_fleets_in_turn_go_on_from_an_unreliable_bucket_with_the_output_in_stripes(jobs, s3, monkeypatch):
+    monkeypatch.setenv("BLOCKWORK_STRIPE_ALL", "1")
+    s3.faults(latency_ms=10, slow_down=0.1, reset=0.1, lose_reply=0.1, truncate=0.1, only=".*lasting-")
+    fleets = Fleets(jobs, Census(jobs.folder), BUCKET)
+    for machines in [4, 2]:
+        saved = fleets.start(machines).commit()
+        fleets.vanish()
+    fleets.start(3).finish()
+    fleets.check_never_went_behind(saved)
+    assert fleets.events("retrieval") and objects_in_bucket(s3) == []
+
+
+def test_a_bucket_shows_nothing_of_the_states(jobs, s3, drill):
+    fleets = Fleets(jobs, drill, node_options="--lasting-copy s3://bucket/copies").start(2)
+    fleets.commit()
+    fleets.vanish(with_disks=False)
+    copied = b"".join(s3.get(url) for url in objects_in_bucket(s3))
+    stored = b"".join(pack.read_bytes() for pack in jobs.folder.glob("m*/m*/pack-*"))
+    assert len(copied) > 60 * 8192 and objects_in(fleets.ledger) == []
+    assert not any(copied[start:start + 32] in stored for start in range(0, len(copied) - 32, 4096))
+
+
+def test_old_machines_that_wake_harm_neither_their_successors_nor_the_copy(jobs, drill):
+    fleets = Fleets(jobs, drill).start(2)
+    fleets.commit()
+    old = fleets.stall()
+    fleets.start(2).commit()
+    send_signal([pid for node in old for pid in node.processes()], signal.SIGCONT)
+    fleets.wait_for(lambda status: sum(machine["alive"] for machine in status["machines"]) == 4)
+    saved = fleets.commit()
+    fleets.nodes += old
+    fleets.vanish()
+    fleets.start(2).finish()
+    fleets.check_never_went_behind(saved)
+
+
+@pytest.mark.long
+def test_a_job_that_was_done_but_not_published_is_finished_by_new_machines(jobs):
+    fleets = Fleets(jobs, Census(jobs.folder)).start(3)
+    saved = fleets.commit()
+    fleets.end_unpublished()
+    fleets.vanish()
+    assert not (fleets.home / "catalog.csv").exists()
+    fleets.start(2).finish()
+    fleets.check_never_went_behind(saved)
+    assert objects_in(fleets.ledger) == []
+
+
+def test_stores_in_the_shared_folder_need_no_third_copy_and_serve_fewer_machines(jobs, load):
+    fleets = Fleets(jobs, load, node_options="--private-parent").start(4)
+    saved = fleets.commit(is_lasting=False)
+    fleets.vanish(with_disks=False)
+    fleets.start(2).finish()
+    fleets.check_never_went_behind(saved)
+    assert fleets.events("retrieval") and not fleets.events("lasting-copy", "pause")
+
+
+def test_new_machines_need_the_word_for_a_job_that_is_not_closed(jobs):
+    load = Writing(field="-")
+    load.command, load.commits = [BLOCKWORK.parent / "gated_job", jobs.folder / "gate", "open"], "--commit 50"
+    fleets = Fleets(jobs, load).start(2)
+    fleets.commit()
+    fleets.vanish()
+    copied = objects_in(fleets.ledger)
+    (refused,) = fleets.start(1).nodes
+    assert refused.wait() == 2 and "--unchanged" in refused.stderr
+    assert objects_in(fleets.ledger) == copied
+    (jobs.folder / "gate").touch()
+    fleets.shim.allow(FOR_EVER)
+    assert fleets.start(1, "--unchanged").nodes[-1].outcome()["iterations"] > 1
+
+
+def test_a_damaged_copy_is_never_used_and_serves_again_once_it_is_mended(jobs, drill):
+    fleets = Fleets(jobs, drill).start(2)
+    fleets.commit()
+    fleets.vanish()
+    sound = {path: path.read_bytes() for path in objects_in(fleets.ledger)}
+    for path, content in sound.items():
+        middle = len(content) // 2
+        path.write_bytes(content[:middle] + bytes([content[middle] ^ 1]) + content[middle + 1:])
+    fleets.start(2).wait_for(lambda status: status["missing_blocks"] and fleets.events("retrieval"))
+    for path, content in sound.items():
+        path.write_bytes(content)
+    fleets.finish()
+
+
+def test_a_lost_object_is_noticed_and_the_copy_is_made_whole_again(jobs):
+    fleets = Fleets(jobs, Census(jobs.folder)).start(2)
+    fleets.commit()
+    lost = objects_in(fleets.ledger)
+    fleets.commit()
+    for path in lost:
+        path.unlink(missing_ok=True)
+    saved = fleets.commit()
+    wait_until(lambda: sum("whole" in note["detail"] for note in fleets.events("lasting-copy")) > 1, "a whole copy")
+    fleets.vanish()
+    fleets.start(2).finish()
+    fleets.check_never_went_behind(saved)
+
+
+@pytest.mark.parametrize("place", ["a-file/copies", "s3://absent/copies"])
+def test_a_place_that_fails_is_reported_and_does_not_hold_up_the_job(jobs, s3, drill, place):
+    fleets = Fleets(jobs, drill, node_options=f"--lasting-copy {place}")
+    (fleets.home / "a-file").touch()
+    fleets.start(2).commit(is_lasting=False)
+    status = fleets.wait_for(lambda status: "lasting_trouble" in status)
+    assert "lasting_round" not in status and place.split("/")[-2] in status["lasting_trouble"]
+    wait_until(lambda: "its lasting copy lags" in fleets.nodes[0].stderr, "a warning")
+    fleets.finish()
+
+
+def test_nor_does_one_that_never_answers(jobs, s3, drill):
+    s3.faults(hang=1, stall_s=600)
+    fleets = Fleets(jobs, drill, node_options="--lasting-copy s3://bucket/copies").start(2)
+    fleets.commit(is_lasting=False)
+    wait_until(lambda: s3.counts().get("hang"), "an upload")
+    fleets.finish()
+
+
+def test_local_machines_make_a_copy_only_if_asked(jobs, drill):
+    endless = "drill --blocks 2,2,2 --rounds 100000000 --commit 50 --machines 2 --processes 1"
+    plain, asked = jobs.start(endless), jobs.start(endless, "--lasting-copy", jobs.folder / "copies")
+    asked.wait_for(lambda status: status.get("lasting_round"))
+    assert "lasting_round" not in plain.wait_for(lambda status: status["commits"] > 20)
+    assert objects_in(jobs.folder / "copies") and not list(plain.dir.glob("**/lasting-*"))
+
+
+@pytest.mark.parametrize("place", ["https://example.org/copies", "gs://bucket/copies"])
+def test_a_place_that_cannot_be_one_is_refused(place):
+    refused = blockwork("drill --lasting-copy", place)
+    assert refused.returncode == 2 and "--lasting-copy must be" in refused.stderr
+
+
+def test_the_recipe_for_a_spot_fleet(jobs, s3):
+    """It runs the script of docs/cloud.md, with a `hostname` that tells each machine who it is."""
+    recipe = re.search(r"```sh\n(#!/bin/sh\n.*?)```", (ROOT / "docs/cloud.md").read_text(), re.S)[1]
+    census, tools = Census(jobs.folder), jobs.folder / "tools"
+    fleets = Fleets(jobs, census)
+    s3.request("PUT", "s3://ocean")
+    s3.upload(census.input, "s3://ocean/run7/day_1.nc")
+    tools.mkdir()
+    (tools / "hostname").write_text('#!/bin/sh\n[ "$1" = -i ] && echo 127.0.0.$NUMBER || echo spot-$NUMBER\n')
+    (tools / "hostname").chmod(0o755)
+
+    def start(*numbers):
+        for number in numbers:
+            home = jobs.folder / f"spot-{number}"
+            home.mkdir(mode=0o700)
+            (home / "run7.secret").hardlink_to(jobs.folder / "secret")
+            variables = [f"NUMBER={number}", f"HOME={home}", f"PATH={tools}:{BLOCKWORK.parent}:{os.environ['PATH']}"]
+            fleets.nodes.append(jobs.spawn([*fleets.shim.prefix, *variables, "sh", "-c", recipe], home / "run7"))
+
+    start(2, 3, 4)
+    fleets.commit()
+    fleets.vanish()
+    start(5, 6)
+    fleets.shim.allow(FOR_EVER)
+    assert [node.wait() for node in fleets.nodes] == [0, 0], fleets.nodes[0].stderr
+    assert any(note["event"] == "retrieval" for node in fleets.nodes for note in node.events())
+    assert blockwork("census", census.input, "-o", jobs.folder / "right.csv", "--dir", jobs.folder / "right").returncode == 0
+    assert s3.get("s3://ocean/run7/eddies.csv") == (jobs.folder / "right.csv").read_bytes()
+    assert not [url for url in s3.list("s3://ocean/") if "/lasting-" in url]

@@ -1,0 +1,117 @@
+#include "lasting_faults.hpp"
+
+namespace bw::sim {
+namespace {
+
+Action while_raised(int& count) {
+  ++count;
+  return [&count] { --count; };
+}
+
+void boot_if_down(Machine& machine) {
+  if (!machine.up()) machine.boot();
+}
+
+// Machines that have never run come first. Without any, old names come back.
+void boot_new_fleet(World& world) {
+  std::vector<Machine*> fleet;
+  for (const bool wants_new_names : {true, false}) {
+    for (Machine& machine : world.machines) {
+      if (!machine.up() && machine.nodes().empty() == wants_new_names) fleet.push_back(&machine);
+    }
+    if (!fleet.empty()) break;
+  }
+  if (fleet.empty()) return;
+  world.random.shuffle(fleet);
+  if (world.random.one_in(3)) fleet.resize(1 + world.random.below(fleet.size()));
+  fleet.front()->boot();
+  const auto spread = world.random.pick<Duration>({1ms, 1s, 4s});
+  for (Machine* machine : fleet)
+    world.timeline.after(world.random.between(0s, spread), [machine] { boot_if_down(*machine); });
+}
+
+Fault draw_turnover(Random& random, const Scenario& scenario) {
+  Fault fault{.kind = random.one_in(3) ? "stalled-turnover" : "turnover"};
+  fault.wait = random.between(0s, scenario.job_time);
+  if (!random.one_in(4)) {
+    fault.trigger = random.pick<const char*>({"lasting-copy", "lasting-copy", "lasting-copy",
+                                              "lasting:write", "lasting:list", "retrieval"});
+    fault.skip = random.pick({0, 0, 1, 2, 4});
+    fault.wait += 20s;
+  }
+  if (random.one_in(2)) fault.lasts = random.between(0s, 25s);
+  return fault;
+}
+
+Fault draw_fault_of_place(Random& random, const Scenario& scenario) {
+  Fault fault{
+      .kind = random.pick<const char*>({"lasting-down", "lasting-flaky", "lasting-flaky",
+                                        "lasting-hung", "lasting-out-of-reach", "lasting-rot"})};
+  fault.wait = random.between(0s, scenario.job_time / 2);
+  if (random.one_in(2)) {
+    fault.trigger = random.pick<const char*>({"lasting-copy", "lasting:write", "retrieval"});
+    fault.wait += 3s;
+  }
+  if (fault.kind == "lasting-rot" || !random.one_in(4)) fault.lasts = random.between(0s, 20s);
+  return fault;
+}
+
+}  // namespace
+
+Action turnover(World& world, Machine& /*victim*/) {
+  for (Machine& machine : world.machines) {
+    if (!machine.up()) continue;
+    machine.lose_power();
+    if (world.hardware.store_sight == StoreSight::none) machine.disk.replace({});
+  }
+  boot_new_fleet(world);
+  return [&world] { std::ranges::for_each(world.machines, boot_if_down); };
+}
+
+Action stalled_turnover(World& world, Machine& /*victim*/) {
+  std::vector<Action> wakes;
+  for (Machine& machine : world.machines) wakes.push_back(machine.pause());
+  boot_new_fleet(world);
+  return [&world, wakes] {
+    for (const Action& wake : wakes) wake();
+    std::ranges::for_each(world.machines, boot_if_down);
+  };
+}
+
+Action lasting_down(World& world, Machine& /*victim*/) { return while_raised(world.lasting.down); }
+Action lasting_flaky(World& world, Machine& /*victim*/) {
+  return while_raised(world.lasting.flaky);
+}
+Action lasting_hung(World& world, Machine& /*victim*/) { return while_raised(world.lasting.hung); }
+Action lasting_out_of_reach(World& /*world*/, Machine& victim) {
+  return while_raised(victim.cannot_reach_lasting_place);
+}
+
+Action lasting_rot(World& world, Machine& /*victim*/) {
+  world.lasting.damage();
+  return [] {};
+}
+
+Scenario with_lasting_copy(Scenario scenario) {
+  Random random(mix(scenario.seed, first_seed_with_a_lasting_copy));
+  Hardware& hardware = scenario.hardware;
+  Settings& settings = scenario.settings;
+  if (random.one_in(3))
+    hardware.store_sight = random.pick({StoreSight::all, StoreSight::odd_machines});
+  settings.has_lasting_place = hardware.store_sight == StoreSight::none || random.one_in(3);
+  settings.lasting_object_bytes = random.pick({1, 100, 1000, 16 << 20});
+  hardware.spares = random.between(1, 4);
+  hardware.workers_by_machine.resize(hardware.workers_by_machine.size() + hardware.spares, 1);
+  if (!scenario.job.stays_hot) scenario.job_time = random.pick<Duration>({3s, 10s});
+  if (settings.commit_every == 0 && !random.one_in(4)) settings.commit_every = random.between(1, 8);
+
+  FaultPlan& faults = scenario.faults;
+  if (random.one_in(2)) faults.clear();
+  for (int count = random.pick({0, 1, 1, 2, 2, 3, 4}); count > 0; --count) {
+    const Fault fault = (random.one_in(3) ? draw_fault_of_place : draw_turnover)(random, scenario);
+    faults.insert(faults.begin() + static_cast<int>(random.below(faults.size() + 1)), fault);
+  }
+  return scenario;
+}
+
+}  // namespace bw::sim

@@ -1,0 +1,91 @@
+// What the lasting copy costs, and how soon it lets a new fleet go on.
+
+#include <gtest/gtest.h>
+
+#include "run.hpp"
+
+namespace bw::sim {
+namespace {
+
+Scenario long_record(std::uint32_t machines, std::size_t spares, std::int64_t windows) {
+  Scenario scenario{
+      .seed = 1,
+      .job = {.grid = {.blocks = {windows, 4}, .windows = Windows()}, .writes_output = true},
+      .declare = plain_sliding_job};
+  scenario.hardware.workers_by_machine.assign(machines + spares, 1);
+  scenario.hardware.spares = spares;
+  scenario.settings = {.machines = machines, .timeouts = Timeouts::for_job(machines)};
+  scenario.settings.has_lasting_place = true;
+  scenario.job_time = 5s * machines;
+  return scenario;
+}
+
+struct Story : Observer {
+  explicit Story(const Scenario& scenario) : run(scenario, false) {
+    run.world().add_observer(*this);
+    result = run.finish();
+    EXPECT_FALSE(result.violation) << result.violation->text;
+  }
+
+  void on_event(std::string_view event, Machine* /*machine*/) override {
+    if (event != "fault:turnover") return;
+    const Record& record = *run.world().ledger.record();
+    ASSERT_TRUE(record.is_commit_lasting());
+    OutputLog log;
+    log.seek(record.commit->output.manifest,
+             [&](Hash hash) { return run.world().blobs_written.at(hash); });
+    last_piece = log.pieces().back().hash;
+  }
+
+  void on_call(const WorkerProcess& /*worker*/, const Call& /*call*/) override {
+    const auto has_it = [&](const Machine& machine) { return machine.disk.readable(*last_piece); };
+    if (last_piece && std::ranges::none_of(run.world().machines, has_it)) ++calls_while_fetching;
+  }
+
+  sim::Run run;
+  RunResult result;
+  std::optional<Hash> last_piece;  // of the commit at the turnover
+  std::size_t calls_while_fetching = 0;
+};
+
+TEST(Lasting, ANewFleetComputesWhileItFetchesTheEarlierOutput) {
+  Scenario scenario = long_record(4, 3, 400);
+  scenario.faults = {{.kind = "turnover", .wait = 1min, .trigger = "lasting-copy", .skip = 4}};
+  Story story(scenario);
+  EXPECT_GT(story.calls_while_fetching, 0);
+  EXPECT_EQ(story.result.events["pause"], 0);
+}
+
+TEST(Lasting, ALargeJobWritesAboutOneObjectForEachStripe) {
+  Scenario scenario = long_record(100, 0, 4000);
+  scenario.hardware.disk_latency = 100us;
+  Story story(scenario);
+  const std::uint64_t copies = story.result.events["lasting-copy"];
+  EXPECT_GE(copies, 2);
+  EXPECT_LE(story.run.world().lasting.writes(), (copies + 1) * (10 + 2));
+}
+
+TEST(Lasting, APlaceThatNeverWorksIsReportedAndCostsNoTime) {
+  const Duration usual = Story(long_record(4, 0, 400)).result.took;
+  for (const char* kind : {"lasting-down", "lasting-hung"}) {
+    Scenario scenario = long_record(4, 0, 800);
+    scenario.job_time *= 2;
+    scenario.faults = {{.kind = kind}};
+    Story story(scenario);
+    EXPECT_LT(story.result.took, 2.1 * usual) << kind;
+    EXPECT_EQ(story.result.events["lasting-lags"], 1) << kind;
+  }
+}
+
+TEST(Lasting, AnotherHolderStandsInForOneThatCannotWrite) {
+  for (std::size_t machine = 0; machine < 3; ++machine) {
+    Scenario scenario = long_record(3, 0, 200);
+    scenario.faults = {{.kind = "lasting-out-of-reach", .machine = machine}};
+    Story story(scenario);
+    EXPECT_GT(story.result.events["lasting-copy"], 3);
+    EXPECT_EQ(story.result.events["lasting-lags"], 0);
+  }
+}
+
+}  // namespace
+}  // namespace bw::sim
