@@ -190,6 +190,14 @@ struct Timeouts {
   static constexpr Duration slow_copy = 20s;
   constexpr Duration upload_stalled() const { return 2 * disk; }
 
+  // ---- Blocks that have no live replica
+
+  // With `--on-loss redo`, a job waits for them until their holders have been silent for this long.
+  static constexpr Duration before_redo = 20s;
+  // A holder that cannot reach the coordinator says so in the record this often, unless another
+  // has.
+  static constexpr Duration holder_sign_interval = before_redo / 5;
+
   // ---- Disks
 
   // A disk that has refused a write is tried again this often.

@@ -267,7 +267,7 @@ def test_a_resume_on_more_nodes_shows_why_the_earlier_ones_were_refused(slurm):
     assert resumed.wait() == "FAILED" and "this is refused" in resumed.output("err"), resumed.output("err")
 
 
-def test_a_refused_resume_on_more_nodes_does_not_raise_the_count_that_is_needed(slurm):
+def test_a_refused_resume_on_more_nodes_does_not_harm_the_next(slurm):
     driver = slurm.dir / "driver.sh"
     driver.write_text('exec "$@"\n')
     batch = slurm.submit("--nodes 2", SCRIPT, "sh", driver, *gated_job(slurm), "--commit 50")
@@ -277,10 +277,30 @@ def test_a_refused_resume_on_more_nodes_does_not_raise_the_count_that_is_needed(
     driver.write_text("exit 2\n")
     assert wrap(slurm, "blockwork resume", batch.dir, options="--nodes 3").wait() == "FAILED"
     driver.write_text('exec "$@"\n')
-    too_few = wrap(slurm, "blockwork resume", batch.dir, options="--nodes 1")
-    assert too_few.wait() == "FAILED" and "ask for 2 nodes" in too_few.output("err"), too_few.output("err")
     (slurm.dir / "gate").touch()
     assert outcome(wrap(slurm, "blockwork resume --json", batch.dir, options="--nodes 2"))["iterations"] > 1
+
+
+@pytest.mark.parametrize("stores", ["shared", "on the nodes"])
+def test_a_resume_on_fewer_nodes_goes_on_from_the_commit(slurm, stores):
+    disks = slurm.dir / "disks"
+    batch = wrap(slurm, "exec blockwork slurm", *["--store", disks] * (stores != "shared"), "--", *gated_job(slurm),
+                 "--commit 50 --on-loss wait", options="--nodes 3")
+    wait_for(batch, lambda status: status["committed_round"])
+    slurm.run("scancel --batch --signal TERM", batch.id)
+    batch.wait()
+    assert "in any allocation" in batch.output("err")
+    assert bool(list(batch.dir.glob("ledger/lasting-*"))) == (stores != "shared")
+    shutil.rmtree(disks, ignore_errors=True)
+    (slurm.dir / "gate").touch()
+    assert outcome(wrap(slurm, "blockwork resume --json", batch.dir, options="--nodes 1"))["iterations"] > 1
+
+
+def test_one_node_gives_the_result_of_three_again(slurm):
+    (slurm.dir / "gate").touch()
+    batch = slurm.submit(SCRIPT, *gated_job(slurm))
+    assert outcome(batch)["iterations"] == 1
+    assert outcome(wrap(slurm, "blockwork resume --json", batch.dir, options="--nodes 1"))["iterations"] == 1
 
 
 def test_a_refusal_is_shown_although_the_others_give_the_answer(slurm):

@@ -107,6 +107,8 @@ Scenario with_lasting_copy(Scenario scenario) {
 
   FaultPlan& faults = scenario.faults;
   if (random.one_in(2)) faults.clear();
+  if (!random.one_in(3)) settings.on_loss = OnLoss::redo;
+  if (random.one_in(5)) add_bursts(random, scenario);
   for (int count = random.pick({0, 1, 1, 2, 2, 3, 4}); count > 0; --count) {
     const Fault fault = (random.one_in(3) ? draw_fault_of_place : draw_turnover)(random, scenario);
     faults.insert(faults.begin() + static_cast<int>(random.below(faults.size() + 1)), fault);

@@ -43,7 +43,7 @@ void CopyPlanner::on_record(const Record& before, const Record& after) {
   if (!open_) return;
   if (name_of_copy(after) == open_->commit.copy.began_in) return on_recorded();
   if (is_new || after.outcome || after.start_over || !after.commit ||
-      after.commit->generation < open_->commit.generation)
+      after.lineage.number != before.lineage.number)
     close();
 }
 

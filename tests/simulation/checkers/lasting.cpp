@@ -1,6 +1,7 @@
 // What the record calls a lasting copy is a commit of the present history, all of which is in the
 // lasting place, and nobody removes any of it. While nothing fails, the copy keeps up, no output is
-// copied twice, and old objects do not pile up. A job never waits for what it could retrieve.
+// copied twice, and old objects do not pile up. A job never waits for what it could retrieve, nor
+// computes that again.
 
 #include "checkers/checker.hpp"
 
@@ -24,6 +25,9 @@ class Lasting : public Checker {
   };
 
   void on_record(const Record* before, const Record& after) override {
+    if (is_new_lineage(before, after) && !before->start_over && !before->set_aside)
+      expect_lost(*before);
+    if (is_new_lineage(before, after)) copies_.clear();
     std::erase_if(history_, [&](const auto& entry) {
       return !after.commit || entry.first > after.commit->generation;
     });
@@ -117,8 +121,11 @@ class Lasting : public Checker {
   }
 
   void on_stuck(const CoordinatorStatus& status) override {
-    const Record& record = *world_.ledger.record();
-    if (status.missing.empty() || !has_only_turned_over()) return;
+    if (!status.missing.empty()) expect_lost(*world_.ledger.record());
+  }
+
+  void expect_lost(const Record& record) const {
+    if (!has_only_turned_over()) return;
     expect(!record.is_commit_lasting(), "the job waits for a commit that has a lasting copy");
     expect(world_.hardware.store_sight != StoreSight::all,
            "the job waits for stores that it can see");
