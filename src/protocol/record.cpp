@@ -86,6 +86,10 @@ void validate(const Record& record) {
   };
   if (record.commit) check_stripes(record.commit->stripes);
   if (record.outcome) check_stripes(record.outcome->stripes);
+  for (const Shard* part : record.lasting ? record.lasting->parts() : std::vector<const Shard*>()) {
+    check_shard(*part);
+    check(record.commit && record.lasting->copy.indexes.contains(part->manifest));
+  }
   for (const Incident& incident : record.health.incidents) check(incident.site.has_value());
   for (const auto& [machine, history] : record.health.machines) {
     check(history.last.site || history.last.kind != Incident::Kind::hung);

@@ -93,7 +93,8 @@ class Lineages : public Checker {
   }
 
   static bool is_of_one_machine(const std::string& fault) {
-    return fault != "burst" && fault != "blackout" && fault.find("partition") == std::string::npos;
+    return fault != "burst" && fault != "blackout" && !fault.ends_with("turnover") &&
+           fault.find("partition") == std::string::npos;
   }
 
   bool may_redo() const {

@@ -120,7 +120,7 @@ class Operator:
         for folder in [*(machine.dir for machine in self.machines), self.folder / "operator/1"]:
             wipe(folder)
         name = f"again{time.time_ns()}"
-        self.cluster.node_options = ["--job", name]
+        self.cluster.node_options = ["--job", name, "--lasting-copy", "none"]
         if self.plan["ledger"] == "dir":
             self.cluster.ledger = self.folder / "server" / name
 
