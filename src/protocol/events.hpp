@@ -24,12 +24,14 @@ enum class Event : std::uint8_t {
   checkpoint,  // The round of a checkpoint is announced.
   checkpoint_dropped,
   commit,
-  repair,       // The record lists more holders for the last commit.
-  schedule,     // A schedule is chosen for a merge.
-  round,        // Every block has finished one of the first rounds.
-  result_made,  // Every part of the result has been made, and waits for its replicas.
-  handover,     // The coordinator passes its role to another machine.
-  may_stop,     // The job does not go on, and those that leave have saved all that they can.
+  repair,        // The record lists more holders for the last commit.
+  lasting_copy,  // A commit is wholly in the lasting place.
+  lasting_lags,  // The lasting place fails, or is slow.
+  schedule,      // A schedule is chosen for a merge.
+  round,         // Every block has finished one of the first rounds.
+  result_made,   // Every part of the result has been made, and waits for its replicas.
+  handover,      // The coordinator passes its role to another machine.
+  may_stop,      // The job does not go on, and those that leave have saved all that they can.
   quarantine,
   slow_io,    // A machine's link or disk is far slower than the others'.
   release,    // A quarantine ends.
@@ -58,6 +60,7 @@ enum class Event : std::uint8_t {
   replica_damaged,
   blob_damaged,  // A blob from another machine did not match its checksum.
   transfer_timeout,
+  retrieval,       // This machine fetches what no live machine holds.
   output_writer,   // This machine is to write the output files.
   stripe,          // This machine is to keep a stripe of the output.
   output_damaged,  // This machine's replica of the output is incomplete.

@@ -79,8 +79,7 @@ class FailureDetector {
   bool present(const PeerState& peer) const {
     return peer.heartbeat && !peer.silent_at && peer.left_as != peer.node.instance;
   }
-  // See CoordinatorStatus::reached and CoordinatorStatus::heard.
-  std::uint32_t count_reached(const View& view) const;
+  // See CoordinatorStatus::heard.
   std::uint32_t count_heard() const;
 
   struct Absences {

@@ -72,7 +72,6 @@ void StatusPublisher::publish(const ClusterSnapshot& cluster, const Situation& s
              .missing_logs = situation.missing_logs,
              .redo_in = situation.redo_in,
              .silent = cluster.absences.silent,
-             .reached = cluster.detector.count_reached(cluster.view),
              .checkpoints = situation.checkpoints.policy().history(),
              .full_stores = situation.full_stores,
              .long_callbacks = describe(HealthMonitor::long_calls(cluster), cluster.plan),
@@ -81,7 +80,8 @@ void StatusPublisher::publish(const ClusterSnapshot& cluster, const Situation& s
              .cannot_write = situation.cannot_write,
              .grace = cluster.settings.timeouts.grace,
              .awaits_second_store = situation.awaits_second_store,
-             .awaits_word = situation.awaits_word};
+             .awaits_word = situation.awaits_word,
+             .lasting_trouble = situation.lasting_trouble};
   if (situation.missing.empty()) status_.missing_logs.clear();
   if (state == JobState::running || state == JobState::recovering) {
     status_.waiting_for = standstill_.review(cluster, total, situation.demands);
