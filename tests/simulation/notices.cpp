@@ -23,7 +23,8 @@ void see_off(World& world, NodeProcess& node, Time deadline,
   if (*is_replaced) node.machine.boot();
 }
 
-Action take_away(World& world, const std::vector<Machine*>& machines) {
+Action take_away(World& world, std::vector<Machine*> machines) {
+  std::erase_if(machines, [](const Machine* machine) { return !machine->up(); });
   const auto is_replaced = std::make_shared<bool>(false);
   const auto spread = world.random.pick<Duration>({0s, 30ms, 500ms, 3s});
   for (Machine* machine : machines) {
@@ -67,7 +68,8 @@ Scenario draw_with_notices(std::uint64_t seed) {
       {0, first_seed_with_windows, first_seed_with_output, first_seed_with_output});
   base += random.pick<std::uint64_t>(
       {0, 0, first_seed_with_stripes, (first_seed_with_stripes + first_seed_with_sliding) / 2,
-       first_seed_with_sliding, first_seed_with_sliding, first_seed_with_launches});
+       first_seed_with_sliding, first_seed_with_sliding, first_seed_with_launches,
+       first_seed_with_a_lasting_copy, 2 * first_seed_with_a_lasting_copy, first_seed_with_bursts});
   Scenario scenario = draw_scenario(base);
   scenario.job_time = random.pick<Duration>({scenario.job_time, 4s, 6s});
   FaultPlan& faults = scenario.faults;

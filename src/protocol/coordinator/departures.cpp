@@ -35,6 +35,11 @@ bool knows_its_replicas(const ClusterSnapshot& cluster, const Heartbeat& heartbe
 
 }  // namespace
 
+bool is_last_commit_made(const ClusterSnapshot& cluster) {
+  return cluster.is_any_leaving && cluster.replicas.staying().empty() &&
+         !cluster.is_any_present(&Heartbeat::save_soon);
+}
+
 Departures::Departures(const ClusterSnapshot& cluster, bool is_paused,
                        const std::function<bool(MachineId)>& has_work)
     : cluster_(cluster), is_paused_(is_paused) {
@@ -87,6 +92,10 @@ std::optional<Record> Departures::hand_over_role() const {
 std::optional<Record> Departures::let_stop() const {
   if (leaving_.empty() || is_copying_ || goes_on() || !cluster_.absences.settled)
     return std::nullopt;
+  const Record& record = cluster_.record;
+  if (cluster_.settings.has_lasting_place && record.commit && !record.is_commit_lasting() &&
+      !is_paused_)
+    return std::nullopt;
   const bool can_save =
       !is_paused_ && cluster_.replicas_needed(cluster_.replicas.targets().size()) > 0;
   std::set<NodeInstanceId> nodes;
@@ -95,9 +104,9 @@ std::optional<Record> Departures::let_stop() const {
     if (can_save && heartbeat.save_soon) return std::nullopt;
     nodes.insert(heartbeat.node.instance);
   }
-  if (std::ranges::includes(cluster_.record.may_stop, nodes)) return std::nullopt;
+  if (std::ranges::includes(record.may_stop, nodes)) return std::nullopt;
   cluster_.note_if_recorded(Event::may_stop, fmt::format("{} machines", nodes.size()));
-  Record next = cluster_.record;
+  Record next = record;
   next.may_stop = std::move(nodes);
   return next;
 }

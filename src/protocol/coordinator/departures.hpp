@@ -11,6 +11,10 @@
 
 namespace bw {
 
+// All machines leave, and have the commit that they asked for. The lasting copy could not catch up
+// if more were made.
+bool is_last_commit_made(const ClusterSnapshot& cluster);
+
 class Departures {
  public:
   // `has_work` says whether a machine has blocks, or segments that are not committed.

@@ -51,6 +51,8 @@ class Notices : public Checker {
     expect(after.counters.recoveries == 0, "a notice has cost a recovery");
     if (after.may_stop.empty()) return;
     has_stopped_ = true;
+    expect(!world_.settings.has_lasting_place || !after.commit || after.is_commit_lasting(),
+           "all stop before their commit is in the lasting place");
     const Round saved = after.commit ? after.commit->round : Round();
     expect(saved >= finished_at_first_notice_ || after.view->count_alive() < 2,
            "all stop with round {} saved, though round {} was finished before their notices",
