@@ -74,10 +74,12 @@ def test_ctrl_c_on_one_machine_is_no_notice(jobs, start_node):
 
 
 def test_a_round_that_outlasts_the_grace_is_given_up(jobs, start_node):
-    probe = Probe(jobs, 20).set("hold")
+    probe = Probe(jobs, 20).set("hold").set("slow")
     nodes = {name: start_node(name, probe.command("--json --grace 8"), processes=1) for name in NAMES[:3]}
     probe.wait_until_held()
-    take_away(nodes, [name for name in nodes if 5 in probe.blocks_that_ran_on(name)])
+    (stuck,) = [name for name in nodes if 5 in probe.blocks_that_ran_on(name)]
+    take_away(nodes, [stuck])
+    probe.clear("slow")
     probe.clear("hold")
     assert {node.outcome().get("answer") for node in nodes.values()} == {None, probe.answer()}
 
