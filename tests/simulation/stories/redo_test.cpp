@@ -117,6 +117,30 @@ TEST(Redo, HoldersThatReturnSoonAfterwardsBringTheOldCommitBack) {
   EXPECT_EQ(story.events["reinstate"], 1);
 }
 
+// The first 10 s are the wait for the old machines that any job makes after everything has stopped.
+TEST(Redo, ANewFleetDoesNotWaitAgainForHoldersThatHaveLongBeenSilent) {
+  Scenario scenario = plain_job(6);
+  scenario.hardware.spares = scenario.settings.machines = 3;
+  scenario.settings.has_lasting_place = true;
+  for (const Duration gap : {1s, 60s}) {
+    Story story(scenario, 60, [gap](Story& story, const Commit&) {
+      World& world = story.world;
+      ++world.lasting.down;  // so that the copy lags
+      world.timeline.after(4s, [&world, gap] {
+        --world.lasting.down;
+        for (Machine& machine : world.machines) {
+          if (!machine.up()) world.timeline.after(gap, [&machine] { machine.boot(); });
+          machine.lose_power();
+        }
+      });
+    });
+    EXPECT_TRUE(story.record().is_done());
+    EXPECT_EQ(story.events["pause"], 1);
+    EXPECT_GT(story.events["retrieval"], 0);
+    EXPECT_NEAR(Seconds(story.waited - 4s).count(), gap > 20s ? 71 : 20, 1);
+  }
+}
+
 // Every machine is a side of its own, so none can finish, and all can write to the ledger.
 TEST(Redo, NothingIsGivenUpWhileItsHoldersReachTheLedger) {
   Story story(plain_job(5), 100, [](Story& story, const Commit&) {
