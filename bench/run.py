@@ -18,6 +18,7 @@ import drill
 import eddies
 import grids
 import labelling
+import lasting
 import long_records
 import memory
 import objects
@@ -49,6 +50,7 @@ BENCHMARKS = {
     "census-files": census_speed.files, "census-death": census_speed.one_death,
     "census-deaths": census_speed.many_deaths,
     "sliding": sliding.compare,
+    "lasting": lasting.compare,
     "short-death": detection.short_death,
     "label": labelling.compare, "analyses": analyses.compare,
     "persistence": script("persistence.py", ROOT / "build/venv/bin/python"),

@@ -186,6 +186,15 @@ std::uint32_t FailureDetector::count_heard() const {
   return std::ranges::count_if(peers_, [&](const auto& entry) { return is_reached(entry.second); });
 }
 
+// Such a fleet does not expect the old machines, and can do without their disks.
+bool FailureDetector::has_new_fleet_come() const {
+  const auto is_new = [&](const auto& entry) {
+    return !entry.second.machine && present(entry.second);
+  };
+  return context_.settings.has_lasting_place &&
+         std::ranges::count_if(peers_, is_new) >= context_.settings.machines;
+}
+
 Congestion FailureDetector::worst_congestion() const {
   Congestion worst;
   for (const auto& [name, peer] : peers_) {
@@ -225,7 +234,7 @@ FailureDetector::Absences FailureDetector::absences(const View& view) const {
   if (2 * newly_silent > view.count_alive()) absences.settled = false;
   // The whole job had stopped, and its machines are coming back one by one.
   if (unheard > 0 && !any_survivor &&
-      context_.now - began_at_ < context_.timeouts().wait_for_members()) {
+      context_.now - began_at_ < context_.timeouts().wait_for_members() && !has_new_fleet_come()) {
     absences.settled = false;
   }
   // A partition has healed, and its machines do not all get through at the same moment.

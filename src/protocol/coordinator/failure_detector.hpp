@@ -93,6 +93,7 @@ class FailureDetector {
   std::vector<LinkMonitor::Sample> link_samples(const View& view) const;
 
  private:
+  bool has_new_fleet_come() const;
   bool is_reached(const PeerState& peer) const;
   void hear(PeerState& peer);
   void probe_if_in_doubt(PeerState& peer);
