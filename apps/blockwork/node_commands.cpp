@@ -3,6 +3,7 @@
 #include <regex>
 
 #include "commands.hpp"
+#include "job/ledger_client.hpp"
 #include "launcher/gate.hpp"
 #include "runtime/words.hpp"
 #include "storage/permissions.hpp"
@@ -191,6 +192,14 @@ std::optional<bw::Ticket> ticket_for(const bw::NodeOptions& node, const Texts& t
   return may_wait ? std::nullopt : bw::draw_ticket_for(node);
 }
 
+bool began_on_several(const bw::NodeOptions& node) try {
+  if (node.machines > 1) return false;
+  bw::LedgerClient ledger(node.ledger);
+  return ledger.refresh() && ledger.latest().record && ledger.latest().record->began_on_several;
+} catch (const std::runtime_error&) {  // The launcher will say what is wrong with the ledger.
+  return false;
+}
+
 }  // namespace
 
 std::string default_job_name(const std::string& secret_file) {
@@ -227,6 +236,7 @@ int node(const Words& words) {
   claim(node.ledger.dir);
   if (!texts.logs.empty()) link_logs(node, texts.logs);
   node.jobs_dir = whole_path(texts.sequence_dir);
+  node.began_on_several = began_on_several(node);
   const bw::Handover handover{.resumed = texts.resumed,
                               .node = node,
                               .takes_turns = !node.jobs_dir.empty(),

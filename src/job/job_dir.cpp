@@ -34,7 +34,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Network, listen, advertise, node_port, first_
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LedgerPlace, dir, endpoints, key, ca, certificate, private_key)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NodeOptions, name, dir, secret, network, ledger, machines,
                                    processes, share_with, peers, jobs_dir, is_slurms, lasting_copy,
-                                   private_parent)
+                                   private_parent, began_on_several)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Resources, machines, workers, memory_bytes, over_network,
                                    workers_per_core)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Program, executable, command, cwd)
@@ -102,7 +102,8 @@ T parse(const std::string& text, const std::string& source) {
     // The last release lacks these, and its jobs must be refused for what they are.
     for (const char* node : {"node", "first_node"}) {
       if (!json.contains(node) || !json[node].is_object()) continue;
-      for (const char* field : {"lasting_copy", "private_parent"}) json[node].emplace(field, "");
+      for (const char* field : {"lasting_copy", "private_parent", "began_on_several"})
+        json[node].emplace(field, Json(NodeOptions())[field]);
     }
     auto parsed = json.get<T>();
     if constexpr (std::is_same_v<T, JobFile>) parsed.is_of_earlier_version = is_earlier;

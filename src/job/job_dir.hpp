@@ -47,7 +47,8 @@ struct NodeOptions {
   std::string jobs_dir;      // empty unless the program may run several jobs; see job_sequence.hpp
   bool is_slurms = false;    // `blockwork slurm` started it, and `jobs_dir` is that command's
   std::string lasting_copy;  // it overrides the program's
-  std::string private_parent;  // the folder above the store, if that is the job's
+  std::string private_parent;     // the folder above the store, if that is the job's
+  bool began_on_several = false;  // as the record says; only a machine that is alone asks it
 };
 
 // What `blockwork resume` runs.

@@ -171,6 +171,7 @@ def test_a_place_that_cannot_be_one_is_refused(place):
 def test_the_recipe_for_a_spot_fleet(jobs, s3):
     """It runs the script of docs/cloud.md, with a `hostname` that tells each machine who it is."""
     recipe = re.search(r"```sh\n(#!/bin/sh\n.*?)```", (ROOT / "docs/cloud.md").read_text(), re.S)[1]
+    recipe = recipe.rstrip() + " --window 1 --commit every"  # since this record is short
     census, tools = Census(jobs.folder), jobs.folder / "tools"
     fleets = Fleets(jobs, census)
     s3.request("PUT", "s3://ocean")

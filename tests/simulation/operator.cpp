@@ -105,7 +105,8 @@ void Operator::on_second() {
     if (faults_.repair()) return;
     if (world_.ledger.coordinator_status()->awaits_word)
       return give_word(world_.machines[world_.random.below(world_.machines.size())]);
-    if (!started_over_) start_over();
+    // The first time, the job may have gone back to a lasting copy that is damaged.
+    if (!started_over_ || (went_back_to_copy_ && record->is_commit_lasting())) start_over();
   }
 }
 
@@ -122,6 +123,7 @@ void Operator::start_over() {
   started_over_ = world_.now();
   world_.event("operator:start-over", nullptr);
   Record record = *world_.ledger.record();
+  went_back_to_copy_ = record.lasting && !record.is_commit_lasting();
   record.start_over = StartOver::on_machines_left;
   const std::uint64_t expected_version = record.version++;
   world_.ledger.compare_and_swap(expected_version, to_bytes(record), world_.now());

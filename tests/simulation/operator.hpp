@@ -36,6 +36,7 @@ class Operator : public Observer {
   std::map<std::string, Time> deadlocked_at_;  // by machine
   std::optional<Time> paused_since_;
   std::optional<Time> started_over_;
+  bool went_back_to_copy_ = false;
   std::optional<Time> gave_word_;
 };
 

@@ -331,6 +331,7 @@ void LeaderElection::bootstrap() {
   first.run = RunId(context_.self.instance.value);  // a process proposes no other first record
   first.fingerprint = context_.settings.fingerprint;
   first.has_second_plan = context_.settings.has_second_plan;
+  first.began_on_several = context_.settings.machines > 1;
   first.generation = Generation(1);
   first.schedules = window_schedules(context_.plan, context_.settings.schedule);
   first.view = std::make_shared<View>(View{Epoch(1), Epoch(), context_.self, {}, {}});

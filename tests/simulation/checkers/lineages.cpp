@@ -22,8 +22,7 @@ class Lineages : public Checker {
   }
 
   void on_status(const CoordinatorStatus& status) override {
-    if (world_.now() - std::exchange(status_at_, world_.now()) > 1s) was_deserted_ = true;
-    if (status.state == JobState::running) was_deserted_ = false;
+    status_at_ = status.written_at;
     expect(!status.redo_in || may_redo(), "a job that must wait says that it will redo");
     expect(status.missing.empty() || status.redo_in || !may_redo(),
            "a job that may redo says that it waits for any time");
@@ -31,8 +30,11 @@ class Lineages : public Checker {
 
   void on_record(const Record* before, const Record& after) override {
     if (before == nullptr) return;
+    if (before->view->coordinator.instance != after.view->coordinator.instance)
+      deserted_at_ = status_at_;
     if (before->holder_signs != after.holder_signs) signed_at_ = world_.now();
     if (is_new_lineage(before, after)) check_origin(*before, after);
+    if (before->counters.commits != after.counters.commits) deserted_at_.reset();
     if (!after.set_aside) replicas_.clear();
     if (before->set_aside && !is_same(before->set_aside, after.set_aside)) {
       expect(before->start_over || after.is_done() || after.launch != before->launch ||
@@ -82,7 +84,9 @@ class Lineages : public Checker {
     const Time decided_at = world_.ledger.record_sent_at();
     const auto pause = paused_at_.find(after.view->coordinator.instance);
     if (!expect(pause != paused_at_.end(), "the job goes back without having paused")) return;
-    expect(decided_at - pause->second >= least_wait || (was_deserted_ && can_use_copy),
+    expect(decided_at - pause->second >= least_wait ||
+               (can_use_copy && deserted_at_ && decided_at - *deserted_at_ >= least_wait &&
+                world_.machine_named(after.view->coordinator.name).node()->booted > *deserted_at_),
            "the job goes back after a pause of {} ms", (decided_at - pause->second) / 1ms);
     expect(!signed_at_ || decided_at - *signed_at_ >= least_wait,
            "the job goes back though a holder has just written to the ledger");
@@ -167,7 +171,7 @@ class Lineages : public Checker {
   std::optional<Time> signed_at_;
   Time set_aside_at_{};
   Time status_at_{};
-  bool was_deserted_ = false;  // no status was written for a while, since the job last ran
+  std::optional<Time> deserted_at_;  // the last status before a takeover, unless a commit followed
 };
 
 }  // namespace
