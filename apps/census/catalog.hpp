@@ -2,6 +2,7 @@
 
 #include <cmath>
 #include <cstdint>
+#include <memory>
 #include <numbers>
 
 #include "census/geometry.hpp"
@@ -22,15 +23,29 @@ struct Eddy {
   double area = 0;  // a product of two lengths, which may pass the range of a float
 };
 
+// Of a variable of --measure, in one eddy. All are NaN if it has no values there.
+struct Summary {
+  double mean = 0;
+  double min = 0;
+  double max = 0;
+};
+
 // An eddy with its place among all snapshots.
 struct Row {
   std::int64_t id = 0;
   std::int64_t track = 0;
   std::int64_t snapshot = 0;
   Eddy eddy;
+  const Summary* measured = nullptr;  // the first of one for each variable, which Rows owns
 
   double radius() const { return std::sqrt(eddy.area / std::numbers::pi); }
   bool cyclonic() const { return static_cast<float>(eddy.rotation) * eddy.y > 0; }  // on a sphere
+};
+
+// Some rows of the catalog. Copies share the summaries.
+struct Rows {
+  std::vector<Row> all;
+  std::vector<std::shared_ptr<const std::vector<Summary>>> summaries;
 };
 
 }  // namespace census

@@ -9,12 +9,14 @@
 #include <blockwork/errors.hpp>
 #include <blockwork/io/whole_file.hpp>
 #include <charconv>
-#include <filesystem>
 
 #include "arguments/arguments.hpp"
+#include "census/atlas_options.hpp"
 #include "census/input/input.hpp"
+#include "census/input/measured.hpp"
 #include "census/input/synthetic.hpp"
 #include "census/output/catalog_table.hpp"
+#include "census/output/links_table.hpp"
 #include "census/output/map.hpp"
 #include "census/output/writers.hpp"
 #include "census/plan.hpp"
@@ -22,7 +24,6 @@
 namespace census {
 namespace {
 
-using arguments::real_number;
 using arguments::whole_number;
 
 constexpr int max_smoothing = 10'000;
@@ -113,6 +114,7 @@ struct Request {
   std::optional<std::string> labels;
   std::optional<std::string> map;
   Criteria criteria;
+  AtlasOptions atlas;
 
   void describe(CLI::App& app) {
     app.footer(bw::RunOptions::help());
@@ -132,16 +134,11 @@ struct Request {
         ->transform(whole_number(1, INT32_MAX));
     app.add_option("--batch", layout.batch_levels, "levels at a time; chosen if left out")
         ->transform(whole_number(1, INT32_MAX));
-    app.add_option("--threshold", criteria.threshold, "a core has W below this; replaces --sigma")
-        ->transform(
-            real_number("a negative number, such as -2e-11", [](double w) { return w < 0; }));
+    atlas.describe(app, input);
     add_input_options(app, input);
     app.option_defaults()->always_capture_default();
     app.add_option("--smooth", criteria.smooth, "passes of smoothing")
         ->transform(whole_number(0, max_smoothing));
-    app.add_option("--sigma", criteria.sigma, "a core has W below minus this many deviations")
-        ->transform(
-            real_number("a number from 0 up, such as 0.2", [](double c) { return c >= 0; }));
     app.add_option("--min-cells", criteria.min_cells, "smaller eddies are dropped")
         ->transform(whole_number(0, INT64_MAX));
     add_seed(app, seed);
@@ -154,12 +151,14 @@ struct Request {
             "--ssh, --x, --stagger, --components, --mask, --leading and --units are for files, not "
             "for --synthetic");
     require(!map || map->ends_with(".png"), "the name of the --map must end in .png");
-    const auto normal = [](const std::string& path) {
-      return std::filesystem::weakly_canonical(std::filesystem::absolute(bw::behind_links(path))) /
-             "";
-    };
-    require(!labels || normal(*labels) != normal(catalog),
-            "--labels and the catalog need different paths");
+    for (const std::string& name : input.measure) {
+      require(std::ranges::count(input.measure, name) == 1,
+              fmt::format("--measure {} is given twice", name));
+    }
+  }
+
+  std::vector<OutputPaths> paths() const {
+    return atlas.paths_for({catalog, labels, atlas.links, map});
   }
 
   // With the defaults filled in, since those may change from one version to the next.
@@ -167,8 +166,7 @@ struct Request {
     bw::Provenance all{.settings = {{"smooth", std::to_string(criteria.smooth)},
                                     {"min-cells", std::to_string(criteria.min_cells)}},
                        .inputs = originals.empty() ? files : originals};
-    all.settings[criteria.threshold ? "threshold" : "sigma"] =
-        fmt::format("{}", criteria.threshold.value_or(criteria.sigma));
+    all.settings.merge(atlas_settings(criteria, input));
     if (synthetic) all.settings["seed"] = std::to_string(seed);
     if (!opened.announcements.empty() && !opened.announcements.front().empty()) {
       all.settings["grid"] = opened.announcements.front();
@@ -178,11 +176,36 @@ struct Request {
 
   Input open(Headers headers) const {
     if (!synthetic) return open_input(files, input, headers);
-    return {make_synthetic(parse_shape(*synthetic, "--synthetic"), seed), input.zero_is_land};
+    Input made{make_synthetic(parse_shape(*synthetic, "--synthetic"), seed), input.zero_is_land};
+    made.source->measured = measured_velocities(input.measure);
+    return made;
   }
 };
 
+Outputs declare_outputs(const OutputPaths& paths, const CensusConfig& config,
+                        const std::optional<Python>& python) {
+  Source& source = config.source;
+  Outputs outputs{declare_catalog(paths.catalog, source.axes(), source.measured), paths.labels};
+  if (paths.links) outputs.links = declare_links(*paths.links);
+  if (paths.map && python) {
+    outputs.map = declare_map(*paths.map, *python, source, config.criteria.zero_is_land);
+  }
+  return outputs;
+}
+
+// Python reads each catalog back, and tells it by this from a file that has taken its name.
+std::string summaries_of(std::span<const Outputs> outputs) {
+  std::string all;
+  for (const Outputs& one : outputs) {
+    const bw::Bytes summary = one.catalog.output()->summary();
+    const std::vector<std::uint8_t> bytes(summary.text().begin(), summary.text().end());
+    all += fmt::format("{}{:02x}", all.empty() ? "" : ",", fmt::join(bytes, ""));
+  }
+  return all;
+}
+
 void run(Request& request, bw::RunOptions options, Headers headers) {
+  const std::vector<OutputPaths> paths = request.paths();
   const std::optional<Python> python =
       request.map ? std::optional(Python::with_matplotlib()) : std::nullopt;
   const Input input = request.open(headers);
@@ -191,27 +214,26 @@ void run(Request& request, bw::RunOptions options, Headers headers) {
   std::ranges::copy(input.announcements, std::back_inserter(options.announcements));
   CensusConfig config{*source, request.criteria,
                       choose_layout(*source, request.criteria, request.layout, options.resources()),
-                      request.labels, request.provenance(input)};
+                      request.provenance(input)};
   const Layout& layout = config.layout;
   if (layout.stages.single) source->offer_margin(layout.stages.ghost_width);
   if (!options.read_cache_mb) options.read_cache_mb = layout.cache_megabytes;
   if (!layout.warning.empty()) options.announcements.push_back(layout.warning);
 
-  const bw::TableOutput<Row> catalog = declare_catalog(request.catalog, source->axes());
-  if (request.map && python) {
-    config.map = declare_map(*request.map, *python, *source, request.criteria.zero_is_land);
-  }
-  run_census_plan(config, catalog, std::move(options), [&](bw::Result& result) {
-    result.notes["eddies"] = catalog.row_count();
+  std::vector<Outputs> outputs;
+  outputs.reserve(paths.size());
+  for (const OutputPaths& one : paths) outputs.push_back(declare_outputs(one, config, python));
+  run_census_plan(config, outputs, std::move(options), [&](bw::Result& result) {
+    std::int64_t eddies = 0;
+    for (const Outputs& one : outputs) eddies += one.catalog.row_count();
+    result.notes["eddies"] = eddies;
     result.notes["blocks"] = fmt::format("{}", fmt::join(config.layout.grid.blocks, ","));
     result.notes["windows"] = bw::Decomposition(config.layout.grid).window_count();
     result.notes["catalog"] = request.catalog;
-    // Python reads the catalog back, and tells it by this from a file that has taken its name.
     if (std::getenv("BLOCKWORK_NOTE_SUMMARY") != nullptr) {
-      const bw::Bytes summary = catalog.output()->summary();
-      const std::vector<std::uint8_t> bytes(summary.text().begin(), summary.text().end());
-      result.notes["summary"] = fmt::format("{:02x}", fmt::join(bytes, ""));
+      result.notes["summary"] = summaries_of(outputs);
     }
+    if (request.atlas.links) result.notes["links"] = *request.atlas.links;
     if (request.labels) result.notes["labels"] = *request.labels;
   });
 }
@@ -225,6 +247,7 @@ int main(bw::RunOptions options) {
   request.describe(app);
   arguments::parse(app, options.arguments);
   request.check();
+  request.atlas.set_criteria(request.criteria);
   if (request.blocks) request.layout.blocks = parse_shape(*request.blocks, "--blocks");
   request.files = bw::detail::expand_arguments(request.files);
   const bw::detail::SecondPlan second([&] { run(request, options, Headers::all); });

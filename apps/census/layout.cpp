@@ -32,6 +32,7 @@ class Chooser {
   Chooser(const Source& source, const Criteria& criteria, const LayoutRequest& request,
           const bw::Resources& resources, bw::Grid grid)
       : source_(source),
+        criteria_(criteria),
         request_(request),
         resources_(resources),
         grid_(std::move(grid)),
@@ -246,6 +247,7 @@ class Chooser {
   bool is_compressed() const { return chunk_.product() > 1; }
 
   const Source& source_;
+  const Criteria& criteria_;
   const LayoutRequest& request_;
   bw::Resources resources_;
   std::int64_t cores_ = divide_up(resources_.workers, resources_.workers_per_core);  // of a machine
@@ -255,7 +257,7 @@ class Chooser {
   std::vector<std::int64_t> chunk_starts_ = source_.chunk_starts();
   bw::Grid grid_;
   Stages stages_;
-  MemoryModel memory_{source_, grid_, stages_, resources_};
+  MemoryModel memory_{source_, criteria_, grid_, stages_, resources_};
 };
 
 }  // namespace

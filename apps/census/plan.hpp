@@ -1,14 +1,12 @@
 #pragma once
 
-#include <blockwork/detail/tail_file.hpp>
-#include <blockwork/io/table.hpp>
 #include <blockwork/options.hpp>
 #include <blockwork/result.hpp>
 #include <functional>
 
-#include "census/catalog.hpp"
 #include "census/criteria.hpp"
 #include "census/layout.hpp"
+#include "census/outputs.hpp"
 
 namespace census {
 
@@ -16,13 +14,12 @@ struct CensusConfig {
   Source& source;
   Criteria criteria;
   Layout layout;
-  std::optional<std::string> labels{};  // the path of --labels
-  bw::Provenance provenance{};          // the settings and the inputs
-  std::optional<bw::detail::TailFile> map{};
+  bw::Provenance provenance{};  // the settings and the inputs
 };
 
-// Runs the census, and calls `finish` once the catalog has been written.
-void run_census_plan(const CensusConfig& config, const bw::TableOutput<Row>& catalog,
+// Runs the census, and calls `finish` once all has been written. There are `outputs` for each of
+// Criteria::cutoffs.
+void run_census_plan(const CensusConfig& config, std::span<const Outputs> outputs,
                      bw::RunOptions options, const std::function<void(bw::Result&)>& finish);
 
 }  // namespace census

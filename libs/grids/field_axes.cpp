@@ -215,6 +215,11 @@ Fields find_fields(const Dataset& dataset, const ModelOptions& options) {
   return fields;
 }
 
+FileVariable arranged(const FileVariable& variable, const std::optional<CoordinatePair>& cells,
+                      const ModelOptions& options) {
+  return Arranger(variable, options).arranged(cells, /*is_section=*/false);
+}
+
 std::optional<CoordinatePair> named_cells(const Dataset& dataset, const ModelOptions& options) {
   if (options.x && options.y) {
     return CoordinatePair{required_variables(dataset, *options.x, "--x")[0],

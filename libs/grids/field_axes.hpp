@@ -17,6 +17,11 @@ struct Fields {
 // Any other axis of length 1 is left out. Throws BadInput, with the remedy, for a longer one.
 Fields find_fields(const Dataset& dataset, const ModelOptions& options);
 
+// The same for another variable, whose two horizontal axes stay in their stored order. `cells` are
+// those of named_cells.
+FileVariable arranged(const FileVariable& variable, const std::optional<CoordinatePair>& cells,
+                      const ModelOptions& options);
+
 // The coordinates that --x and --y name, or else those of a known model.
 std::optional<CoordinatePair> named_cells(const Dataset& dataset, const ModelOptions& options);
 

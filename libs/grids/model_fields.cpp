@@ -7,6 +7,7 @@
 
 #include "grids/file_axes.hpp"
 #include "grids/lost_in_xarray.hpp"
+#include "grids/measured.hpp"
 
 namespace bw::grids {
 namespace {
@@ -24,19 +25,6 @@ std::vector<DataFile> without_grid_files(const Dataset& dataset, const std::stri
     if (!is_grid || file.find(field) != nullptr) files.push_back(file);
   }
   return files;
-}
-
-Series join(std::span<const FileVariable> parts, const JoinOptions& options) {
-  std::vector<Variable> variables;
-  for (const FileVariable& part : parts) {
-    constexpr int absent = Variable::new_axis;
-    const int rank = part.rank();
-    variables.push_back(part.values().with_axes(
-        {part.has_time() ? 0 : absent, part.has_depth() ? rank - 3 : absent, rank - 2, rank - 1}));
-  }
-  Series series(variables, time_axis, options);
-  if (series.times().empty()) parts[0].refuse("holds no snapshots, as its time axis is empty");
-  return series;
 }
 
 // From the units of one file's field to metres, or to metres per second.
@@ -93,6 +81,21 @@ void add_field(std::span<const FileVariable> parts, const Series& series, bool i
 
 }  // namespace
 
+Variable on_four_axes(const FileVariable& part) {
+  constexpr int absent = Variable::new_axis;
+  const int rank = part.rank();
+  return part.values().with_axes(
+      {part.has_time() ? 0 : absent, part.has_depth() ? rank - 3 : absent, rank - 2, rank - 1});
+}
+
+Series join_files(std::span<const FileVariable> parts, const JoinOptions& options) {
+  std::vector<Variable> variables;
+  std::ranges::transform(parts, std::back_inserter(variables), on_four_axes);
+  Series series(variables, time_axis, options);
+  if (series.times().empty()) parts[0].refuse("holds no snapshots, as its time axis is empty");
+  return series;
+}
+
 void check_same_levels(const FileVariable& u, const FileVariable& other) {
   const std::vector<double> ours = levels_of(u);
   const std::vector<double> theirs = levels_of(other);
@@ -110,10 +113,10 @@ void set_fields(const Dataset& dataset, std::span<const FileVariable> us,
     if (depth->name() != us[0].dimension(-3)) how.coordinates.push_back(depth->name());
   }
   for (const auto fields : {us, vs}) std::ranges::for_each(fields, &FileVariable::check_lengths);
-  Series u = join(us, how);
+  Series u = join_files(us, how);
   add_field(us, u, model.components == Orientation::falling_columns, options, model);
   if (!options.ssh) {
-    const Series v = join(vs, how);
+    const Series v = join_files(vs, how);
     check_same_counts(us[0], vs[0], u.values().shape(), v.values().shape());
     check_units_are_stated(us[0], vs[0], options);
     check_same_levels(us[0], vs[0]);
@@ -125,6 +128,7 @@ void set_fields(const Dataset& dataset, std::span<const FileVariable> us,
   if (!options.ignore_dates) {
     check_no_file_lacks(without_grid_files(dataset, us[0].name(), cells, options), us[0].name());
   }
+  model.measured = find_measured(dataset, us, vs[0], cells, u, options, model.stagger);
   model.axes.snapshots = std::ssize(u.times());
   model.axes.time_gaps = u.gaps();
   model.axes.depth = read_depth(us[0], dataset.files());

@@ -149,6 +149,17 @@ bool lies_off_axes(const Coordinates2D& maps, const Coordinates2D& axes) {
   return 100 * off > measured;
 }
 
+// The variable's own coordinates, if they are of the same kind as those of the cells.
+std::optional<CoordinatePair> comparable_coordinates(const CoordinatePair& cells,
+                                                     const FileVariable& variable,
+                                                     const Dataset& dataset) {
+  std::optional<CoordinatePair> own =
+      cells.is_1d() ? own_axes(variable) : own_coordinates(variable, dataset);
+  const bool is_alike = own && own->is_1d() == cells.is_1d() &&
+                        own->x.metres().has_value() == cells.x.metres().has_value();
+  return is_alike ? own : std::nullopt;
+}
+
 }  // namespace
 
 std::optional<KnownGrid> find_known_grid(const Dataset& dataset) {
@@ -230,10 +241,8 @@ void check_same_axes(const CoordinatePair& cells, const FileVariable& field) {
 
 void check_mask_region(const CoordinatePair& cells, const FileVariable& mask,
                        const Dataset& dataset) {
-  const std::optional<CoordinatePair> own =
-      cells.is_1d() ? own_axes(mask) : own_coordinates(mask, dataset);
-  if (!own || own->x.file == cells.x.file || own->is_1d() != cells.is_1d() ||
-      own->x.metres().has_value() != cells.x.metres().has_value() ||
+  const std::optional<CoordinatePair> own = comparable_coordinates(cells, mask, dataset);
+  if (!own || own->x.file == cells.x.file ||
       cells_apart(cells.points(), own->points()) <= max_stagger) {
     return;
   }
@@ -241,6 +250,18 @@ void check_mask_region(const CoordinatePair& cells, const FileVariable& mask,
       "the mask '{}' is of another region than '{}' and '{}' in {}, or an axis runs the other way; "
       "put it on the same cells",
       mask.name(), cells.x.name(), cells.y.name(), cells.x.file->path()));
+}
+
+void check_lies_on_cells(const CoordinatePair& cells, const FileVariable& variable,
+                         const Dataset& dataset) {
+  const std::optional<CoordinatePair> own = comparable_coordinates(cells, variable, dataset);
+  if (!own) return check_same_axes(cells, variable);
+  if (cells_apart(cells.points(), own->points()) <= max_stagger) return;
+  variable.refuse(
+      fmt::format("'{}' is of another region than '{}' and '{}' in {}, or an axis runs the other "
+                  "way; put it on "
+                  "the same cells to --measure it",
+                  variable.name(), cells.x.name(), cells.y.name(), cells.x.file->path()));
 }
 
 void check_no_unused_maps(const CoordinatePair& chosen, const FileVariable& u,

@@ -29,6 +29,10 @@ void check_same_axes(const CoordinatePair& cells, const FileVariable& field);
 void check_mask_region(const CoordinatePair& cells, const FileVariable& mask,
                        const Dataset& dataset);
 
+// The same for a variable to be measured, whose coordinates may be others of the cells' own file.
+void check_lies_on_cells(const CoordinatePair& cells, const FileVariable& variable,
+                         const Dataset& dataset);
+
 // For a C-grid or a height without a known pair, whose cells would get the `chosen` coordinates:
 // its 1-D axes, or u's faces. Throws BadInput if other maps may be the cells' own, under a new
 // name.

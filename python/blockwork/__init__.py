@@ -12,6 +12,7 @@ from ._errors import BadInput, JobFailed
 from ._plans._grid import Grid, Windows
 from ._plans._job import Job
 from ._calls._label import label
+from ._calls._link import link
 from ._reading._model_grids import CurvilinearGrid, ModelGrid, faces_to_cells
 from ._launching._options import arguments
 from ._writing._outputs import Table
@@ -26,5 +27,5 @@ __all__ = [
     "RoutedOutbox", "Result", "Table", "Windows", "arguments", "census",
     "CurvilinearGrid", "ModelGrid", "faces_to_cells",
     "Dataset", "Variable", "open",
-    "advect", "histogram", "label", "map_overlap", "persistence", "quantile", "reduce", "top",
+    "advect", "histogram", "label", "link", "map_overlap", "persistence", "quantile", "reduce", "top",
 ]

@@ -599,6 +599,7 @@ ARGUMENTS = {
     bw.advect: dict(ADVECT, periodic=PERIODIC, blocks=BLOCKS, dims=(None, ["time", "y", "x"])),
     bw.histogram: CALL | HISTOGRAM,
     bw.label: CALL | LABEL,
+    bw.link: dict(labels=CUBES, along=("time", "y"), gap=ONE_OR_TWO, within=({0: 1}, {1: 1}), blocks=BLOCKS),
     bw.map_overlap: dict(func=(np.sin, np.cos), fields=([CUBE], [CUBE + 1]), depth=ONE_OR_TWO, periodic=PERIODIC,
                          fill=ONE_OR_TWO, output=OUTPUTS, blocks=BLOCKS),
     bw.persistence: CALL | PERSISTENCE,

@@ -61,7 +61,7 @@ TEST(Catalog, NamesTheLastCellOfTheFullSize) {
     }
   });
   rig.run(labeller.exchanges());
-  std::vector<Row> rows;
+  Rows rows;
   rig.each([&](bw::Labelling& labelling, const bw::Block&) {
     labelling.replace_measures([&](const auto& sums) { return describe_eddies(sums, geometry); });
     for (const bw::RegionTable& eddies : labelling.take_regions()) add_rows(eddies, rows);
@@ -70,7 +70,7 @@ TEST(Catalog, NamesTheLastCellOfTheFullSize) {
   const bw::storage_rig::Scratch scratch;
   std::string header;
   std::string row;
-  written(scratch / "catalog.csv", geometry.axes, rows) >> header >> row;
+  written(scratch / "catalog.csv", geometry.axes, rows.all) >> header >> row;
   EXPECT_THAT(row, testing::StartsWith("371589119999,371589119999,1023,1,cyclonic,1,359.95"));
 }
 

@@ -96,14 +96,17 @@ void reserve_for(std::int64_t levels, Cores& cores) {
 
 }  // namespace
 
+bw::RunLayout layout_of_cores(bw::Box bounds) {
+  bounds.upper[time_axis] = bounds.lower[time_axis] + 1;
+  return bw::RunLayout(bounds);
+}
+
 void add_cores(Cores& cores, const Slice& slice, float threshold, const bw::Box& bounds,
                const Geometry& geometry) {
   const bw::Coords shape = bounds.shape();
   std::optional<bw::CurvilinearGrid::Metrics> metrics;
   if (geometry.axes.curvilinear) metrics = geometry.axes.curvilinear->metrics(bounds);
-  bw::Box snapshot = bounds;
-  snapshot.upper[time_axis] = snapshot.lower[time_axis] + 1;
-  const bw::RunLayout layout(snapshot);
+  const bw::RunLayout layout = layout_of_cores(bounds);
   const std::uint32_t level_begin = cores.levels * layout.stride(depth_axis);
   const std::uint32_t row_stride = layout.stride(y_axis);
   CoreFinder finder(shape[x_axis], threshold);

@@ -2,6 +2,7 @@
 
 #include <blockwork/algorithms/runs.hpp>
 
+#include "census/analysis/measured_sums.hpp"
 #include "census/analysis/slice.hpp"
 #include "census/geometry.hpp"
 
@@ -14,8 +15,12 @@ struct Cores {
   std::vector<double> vorticity;   // summed over each run, weighted by the width of its cells
   // On a curvilinear grid, `vorticity` is weighted by area, and these are summed over each run too.
   std::vector<bw::CurvilinearGrid::AreaMoments> moments;
+  std::vector<MeasuredSums> measured;  // weighted by area
   std::int64_t levels = 0;
 };
+
+// That of the runs of any one snapshot of the block `bounds`.
+bw::RunLayout layout_of_cores(bw::Box bounds);
 
 // Step 3 of census.md for the next level of the block `bounds`.
 void add_cores(Cores& cores, const Slice& slice, float threshold, const bw::Box& bounds,

@@ -113,6 +113,29 @@ BW_KERNEL EddyTable sum_components(std::span<const bw::LabelRun> runs, std::uint
   return table;
 }
 
+std::vector<MeasuredSums> sum_measured(std::span<const bw::LabelRun> runs, std::uint32_t components,
+                                       const bw::RunLayout& layout,
+                                       std::span<const MeasuredSums> of_runs,
+                                       const Geometry& geometry) {
+  if (of_runs.empty()) return {};
+  const std::size_t fields = of_runs.size() / runs.size();
+  const double* const thicknesses = &geometry.width_depth[layout.box().lower[depth_axis]];
+  std::vector<MeasuredSums> sums(components * fields);
+  for (std::size_t index = 0; index < runs.size(); ++index) {
+    const bw::LabelRun& run = runs[index];
+    if (run.component == bw::LabelRun::no_component) continue;
+    const double thickness = thicknesses[run.begin / layout.stride(depth_axis)];
+    for (std::size_t field = 0; field < fields; ++field)
+      sums[run.component * fields + field].add(of_runs[index * fields + field], thickness);
+  }
+  return sums;
+}
+
+struct Described {
+  std::vector<Eddy> eddies;
+  std::vector<Summary> summaries;
+};
+
 // The weighted mean position. On 1-D axes, the longitude is given within 180 degrees of the axis's
 // middle, so that it follows the file's own convention.
 std::array<double, 2> mean_position(const EddySums::Weighted& whole, const Axes& axes) {
@@ -168,8 +191,10 @@ void label_cores(Cores cores, const bw::RunLayout& layout, const Geometry& geome
                  const bw::Labeller& labeller, bw::Labelling& labelling, const bw::Block& block) {
   const auto measure = [&](std::span<const bw::LabelRun> runs, std::uint32_t components) {
     const auto table_by = [&](auto sums_of) {
-      return bw::to_bytes(sum_components(runs, components, layout, cores.min_w.data(),
-                                         geometry.width_depth.data(), sums_of));
+      EddyTable table = sum_components(runs, components, layout, cores.min_w.data(),
+                                       geometry.width_depth.data(), sums_of);
+      table.measured = sum_measured(runs, components, layout, cores.measured, geometry);
+      return bw::to_bytes(table);
     };
     const Axes& axes = geometry.axes;
     if (axes.curvilinear) {
@@ -185,21 +210,27 @@ void label_cores(Cores cores, const bw::RunLayout& layout, const Geometry& geome
 }
 
 bw::Bytes describe_eddies(const bw::RegionTable& eddies, const Geometry& geometry) {
-  const auto [sums, all_areas] = bw::from_bytes<EddyTable>(eddies.measures);
-  std::vector<Eddy> described;
-  described.reserve(sums.size());
+  const auto [sums, all_areas, measured] = bw::from_bytes<EddyTable>(eddies.measures);
+  Described described;
+  described.summaries.reserve(measured.size());
+  for (const MeasuredSums& one : measured) described.summaries.push_back(one.summary());
+  described.eddies.reserve(sums.size());
   for (std::size_t i = 0, area = 0; i < sums.size(); area += sums[i++].levels()) {
     const std::span areas(&all_areas[area], sums[i].levels());
-    described.push_back(describe(sums[i], areas, eddies.regions[i].cells, geometry));
+    described.eddies.push_back(describe(sums[i], areas, eddies.regions[i].cells, geometry));
   }
   return bw::to_bytes(described);
 }
 
-void add_rows(const bw::RegionTable& eddies, std::vector<Row>& rows) {
-  const auto described = bw::from_bytes<std::vector<Eddy>>(eddies.measures);
-  if (rows.empty()) rows.reserve(described.size());
+void add_rows(const bw::RegionTable& eddies, Rows& rows) {
+  auto [described, summaries] = bw::from_bytes<Described>(eddies.measures);
+  const std::size_t fields = summaries.empty() ? 0 : summaries.size() / described.size();
+  const Summary* const first = summaries.data();
+  rows.summaries.push_back(std::make_shared<const std::vector<Summary>>(std::move(summaries)));
+  if (rows.all.empty()) rows.all.reserve(described.size());
   for (std::size_t i = 0; i < described.size(); ++i) {
-    rows.push_back({eddies.regions[i].id, eddies.tracks[i], eddies.snapshot, described[i]});
+    rows.all.push_back({eddies.regions[i].id, eddies.tracks[i], eddies.snapshot, described[i],
+                        first + i * fields});
   }
 }
 

@@ -1,6 +1,27 @@
 #include "census/analysis/eddy_sums.hpp"
 
 namespace census {
+namespace {
+
+std::vector<MeasuredSums> regroup_measured(std::span<const EddyTable> parts,
+                                           std::span<const std::uint32_t> group_of,
+                                           std::uint32_t groups) {
+  std::vector<MeasuredSums> whole;
+  auto group = group_of.begin();
+  for (const EddyTable& part : parts) {
+    if (part.measured.empty()) continue;
+    const std::size_t fields = part.measured.size() / part.sums.size();
+    whole.resize(groups * fields);
+    for (std::size_t row = 0; row < part.sums.size(); ++row, ++group) {
+      if (*group == bw::LabelRun::no_component) continue;
+      for (std::size_t field = 0; field < fields; ++field)
+        whole[*group * fields + field].add(part.measured[row * fields + field]);
+    }
+  }
+  return whole;
+}
+
+}  // namespace
 
 std::vector<std::size_t> EddyTable::make_room_for_areas() {
   std::vector<std::size_t> starts(sums.size());
@@ -46,6 +67,7 @@ bw::Bytes regroup_eddies(std::span<const bw::Bytes> tables, std::span<const std:
     const std::size_t first = starts[group] + more.first_level - whole.sums[group].first_level;
     for (std::size_t k = 0; k < more.levels(); ++k) whole.areas[first + k] += areas[k];
   });
+  whole.measured = regroup_measured(parts, group_of, groups);
   return bw::to_bytes(whole);
 }
 

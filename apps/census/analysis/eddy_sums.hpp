@@ -4,6 +4,8 @@
 
 #include <blockwork/algorithms/connected_components.hpp>
 
+#include "census/analysis/measured_sums.hpp"
+
 namespace census {
 
 // Sums over the cells of an eddy, or of a part of one.
@@ -43,6 +45,7 @@ struct EddySums {
 struct EddyTable {
   std::vector<EddySums> sums;
   std::vector<double> areas;  // at each level of the first eddy, then of the second, and so on
+  std::vector<MeasuredSums> measured{};
 
   // Sets `areas` to zeros for the levels in `sums`, and returns where each eddy's begin.
   std::vector<std::size_t> make_room_for_areas();

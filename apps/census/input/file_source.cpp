@@ -15,6 +15,8 @@ class FileSource : public Source {
  public:
   explicit FileSource(ModelGrid model) : model_(std::move(model)) {
     if (model_.has_heights()) geometry_.emplace(model_.axes);
+    for (const ModelField& field : model_.measured)
+      measured.push_back({field.name, field.values.info().text("units"), field.values});
   }
 
   const Axes& axes() const override { return model_.axes; }

@@ -118,6 +118,14 @@ class Reader {
   virtual void look_for_lost_land(Extremes& /*extremes*/) const {}
 };
 
+// A variable of --measure, which measured.hpp reads.
+struct MeasuredField {
+  std::string name;
+  std::string units;
+  // As in ModelGrid::measured. Without them, it is the source's own u or v.
+  std::optional<bw::Variable> values{};
+};
+
 // Where velocities come from. Made before the job runs, and then used in each worker by itself.
 //
 // Fresh memory costs more than the census's arithmetic, so no block keeps a copy of its cells. They
@@ -159,6 +167,8 @@ class Source {
   virtual void release(const bw::Box& /*box*/) {}
   // A hint that a block has read the last of its levels.
   virtual void finish(const bw::Box& /*bounds*/) {}
+
+  std::vector<MeasuredField> measured;  // set before the layout is chosen
 };
 
 // Reads a rectangle into floats, in C order, with both components undefined on land.

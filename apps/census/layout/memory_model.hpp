@@ -44,8 +44,8 @@ struct MemoryNeeds {
 
 class MemoryModel {
  public:
-  // The source must outlive it.
-  MemoryModel(const Source& source, bw::Grid grid, const Stages& stages,
+  // The source and the criteria must outlive it.
+  MemoryModel(const Source& source, const Criteria& criteria, bw::Grid grid, const Stages& stages,
               const bw::Resources& resources);
 
   MemoryNeeds needs_of(const Portion& portion) const;
@@ -71,14 +71,20 @@ class MemoryModel {
   std::string describe_spilling(const Portion& portion, const Portion& unsplit) const;
 
  private:
+  MemoryNeeds needs_of_one_catalog(const Portion& portion) const;
+  void add_measured_input(const bw::Variable& variable, const Portion& portion,
+                          MemoryNeeds& needs) const;
   double blocks(const Portion& portion) const;  // on one machine
+  double block_columns() const;                 // the cells of one level of a block
+  bool splits(const Portion& portion, const bw::Coords& chunk) const;
   double window_cells(const Portion& portion) const;
   double cache_bytes(const Portion& portion) const;
-  std::int64_t max_chunks_along_block(Axis axis) const;
-  double machines_per_chunk(const Portion& portion) const;
-  double overreach(const Portion& portion) const;
+  std::int64_t max_chunks_along_block(const bw::Coords& chunk, Axis axis) const;
+  double machines_per_chunk(const Portion& portion, const bw::Coords& chunk) const;
+  double overreach(const Portion& portion, const bw::Coords& chunk) const;
 
   const Source& source_;
+  const Criteria& criteria_;
   bw::Grid grid_;
   Stages stages_;
   bw::Resources resources_;
@@ -89,7 +95,7 @@ class MemoryModel {
   bool is_compressed_ = chunk_.product() > 1;
   // Under one level of it.
   std::int64_t chunks_under_block_ =
-      max_chunks_along_block(y_axis) * max_chunks_along_block(x_axis);
+      max_chunks_along_block(chunk_, y_axis) * max_chunks_along_block(chunk_, x_axis);
 };
 
 }  // namespace census

@@ -45,7 +45,8 @@ void add_time(bw::TableOutput<Row>& table, const Axes& axes) {
 
 }  // namespace
 
-bw::TableOutput<Row> declare_catalog(const std::string& path, const Axes& axes) {
+bw::TableOutput<Row> declare_catalog(const std::string& path, const Axes& axes,
+                                     std::span<const MeasuredField> measured) {
   bw::TableOutput<Row> table(path, "eddy",
                              as_text({{"Conventions", "CF-1.9"},
                                       {"featureType", "point"},
@@ -91,6 +92,17 @@ bw::TableOutput<Row> declare_catalog(const std::string& path, const Axes& axes) 
   table.column("mean_vorticity", real(&Eddy::mean_vorticity),
                measure("weighted mean of the relative vorticity", "s-1"));
   add_time(table, axes);
+  for (std::size_t field = 0; field < measured.size(); ++field) {
+    const std::string& name = measured[field].name;
+    const auto add = [&](const char* suffix, const char* meaning, double Summary::*member) {
+      table.column(
+          name + suffix, [=](const Row& row) { return row.measured[field].*member; },
+          measure((meaning + name).c_str(), measured[field].units));
+    };
+    add("_mean", "weighted mean of ", &Summary::mean);
+    add("_min", "least ", &Summary::min);
+    add("_max", "greatest ", &Summary::max);
+  }
   return table;
 }
 

@@ -3,11 +3,13 @@
 #include <blockwork/io/table.hpp>
 
 #include "census/catalog.hpp"
+#include "census/input/source.hpp"
 
 namespace census {
 
 // The catalog's columns, for the format that `path` ends in: a CSV as census.md defines it, or CF
 // point data. Throws bw::BadInput.
-bw::TableOutput<Row> declare_catalog(const std::string& path, const Axes& axes);
+bw::TableOutput<Row> declare_catalog(const std::string& path, const Axes& axes,
+                                     std::span<const MeasuredField> measured = {});
 
 }  // namespace census

@@ -43,7 +43,8 @@ struct ModelOptions {
   std::optional<Stagger> stagger;
   std::optional<Orientation> components;
   std::optional<LeadingAxis> leading;
-  std::optional<std::string> units;  // of the velocities or the height, in place of their own
+  std::optional<std::string> units;    // of the velocities or the height, in place of their own
+  std::vector<std::string> measure{};  // other variables on the cells, for ModelGrid::measured
   // Finds the coast in files that store land as 0; it is not a gain in speed. It is off because
   // still water is 0 too. Turn it on if land is neither missing nor given by a mask. No journal
   // entry weighs it; journal/one-route.md has a case, and docs/spec/census.md the definition.
@@ -144,6 +145,8 @@ struct ModelGrid {
   std::vector<ModelField> fields;               // u and v; or the height of the sea alone
   std::optional<Variable> mask;                 // on (1, depth or 1, y, x)
   std::array<std::string, 2> coordinate_names;  // of the variables that gave x and y
+  // Those of ModelOptions::measure, on (time, depth or 1, y, x) and in their own units.
+  std::vector<ModelField> measured{};
   Stagger stagger = Stagger::none;
   Orientation components = Orientation::east;
   bool zero_is_land = false;

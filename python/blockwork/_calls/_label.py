@@ -23,8 +23,8 @@ _ATTRIBUTES_OF_VALUES = {"calendar", "cell_methods", "flag_masks", "flag_meaning
 _WINDOW_BYTES_FOR_EACH_CELL = 32
 
 
-def _sliding_windows(grid: Mapping[str, Any], chunk_boundaries: list[list[int]],
-                     run_options: Any) -> tuple[int, int] | None:
+def sliding_windows(grid: Mapping[str, Any], chunk_boundaries: list[list[int]],
+                    run_options: Any) -> tuple[int, int] | None:
     """The blocks along the first axis of a window that slides, and how many such windows fit on one machine.
 
     None if all machines had better share each window, since it fits on none, or there are too few for them.
@@ -98,7 +98,7 @@ def label(field: "xarray.DataArray", above: float | None = None, below: float | 
     fields.check_names(periodic=periodic, blocks=blocks)
     chunks, run_options = [] if blocks else fields.chunk_boundaries(), _options.run_options(options)
     grid = grid_like(fields.sizes, chunks, blocks, 0, periodic, track, run_options)
-    sliding = _sliding_windows(grid, chunks, run_options) if track_axis == 0 else None
+    sliding = sliding_windows(grid, chunks, run_options) if track_axis == 0 else None
     call = LibraryCall("label", fields, windows=track, options=options,
                        grid=grid | {"windows": sliding[0]} if sliding else grid)
     call.job.record_settings(above=above, below=below, connectivity=connectivity, min_cells=min_cells, track=track)

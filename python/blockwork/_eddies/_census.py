@@ -21,7 +21,7 @@ from .._fingerprint import _identity
 from .._launching import _node, _notebook, _options
 from .._reading import _urls
 from .._writing import _provenance, _read_back
-from . import _census_input
+from . import _census_input, _cutoffs
 from ._census_copy import digest_of
 from .._reading._datasets import expanded_paths
 from .._errors import BadInput, JobFailed
@@ -57,12 +57,14 @@ def census(files: "str | os.PathLike | Iterable[str | os.PathLike] | xarray.Data
         rereadable: the files or folders that tasks of Dask, as from `dask.delayed`, read for a Dataset.
             They must not change while it is copied. A variable of up to 256 MB needs none.
         options: any other option of `blockwork census`, such as `smooth=8`, `ssh="adt"`,
-            `mask="tmask"`, `labels="labels.zarr"`, `map="map.png"` or `machines=3`. Run options on
-            a script's command line take precedence.
+            `mask="tmask"`, `labels="labels.zarr"`, `map="map.png"`, `measure=["thetao", "so"]`,
+            `links="links.csv"`, `gap=2` or `machines=3`. Run options on a script's command line take precedence.
+            With a list for `sigma` or `threshold`, each path needs `{sigma}` or `{threshold}` in it.
 
     Returns:
         The catalog, a row for each eddy (docs/spec/census.md). Its `attrs` hold the outcome. Where
         the input has a calendar, `date` holds timestamps, or text if pandas has no such dates.
+        A list for `sigma` or `threshold` gives the catalogs one after another, and a column of that name.
         Under `blockwork node`, it returns on one machine and the script ends here on the others.
 
     Example:
@@ -71,6 +73,9 @@ def census(files: "str | os.PathLike | Iterable[str | os.PathLike] | xarray.Data
     options |= dict(u=u, v=v, blocks=blocks, ignore_dates=bool(ignore_dates))
     files = files if hasattr(files, "dims") or isinstance(files, (str, os.PathLike)) else list(files)
     _check_arguments(files, options)
+    if isinstance(options.get("measure"), str):
+        options["measure"] = [options["measure"]]
+    options |= _cutoffs.listed(options)
     output = output and os.path.expanduser(output)
 
     def identity() -> str:
@@ -80,7 +85,7 @@ def census(files: "str | os.PathLike | Iterable[str | os.PathLike] | xarray.Data
                   [_engine.Dataset([url]).rereadable().stamps() for url in filter(_identity.is_url, paths)]]
         return repr((_identity.hash_of_code(), _options.as_words(dict(options, output=output)), paths, stamps))
 
-    written = [os.path.expanduser(path) for path in (options.get("labels"), output) if path]
+    written = _cutoffs.paths(options, options.get("labels"), options.get("links"), output)
     return _node.run_command_as_job(identity, written, lambda: _catalog(files, output, options, rereadable))
 
 
@@ -111,7 +116,7 @@ def _catalog(files: Any, output: str | os.PathLike | None, options: dict[str, An
 
         def run(handover: bytes, job_dir: bytes, held_dir: Callable[[], str], advice: Callable[[], bytes]) -> None:
             nonlocal catalog
-            catalog = output or _scratch_catalog(shared_name, Path(os.fsdecode(job_dir)))
+            catalog = output or _scratch_catalog(shared_name, Path(os.fsdecode(job_dir)), _cutoffs.marks(options))
             words = [*paths, *_options.as_words(dict(options, output=catalog, json=True)), *command_line.given]
             if not output and shared_name is None:  # a colleague may put his own directory in its place
                 cleanup.callback(os.close, held := os.open(held_dir(), os.O_PATH))
@@ -119,7 +124,8 @@ def _catalog(files: Any, output: str | os.PathLike | None, options: dict[str, An
             if not is_copy:
                 return outcome.update(_run(words, os.fsdecode(handover), advice, prints=command_line.json))
             told = json.loads(handover)
-            earlier = _EarlierCensus(held_dir(), paths, identity, [catalog, options.get("labels"), options.get("map")])
+            earlier = _EarlierCensus(held_dir(), paths, identity,
+                                     _cutoffs.paths(options, catalog, *map(options.get, ("labels", "links", "map"))))
             if told["place"]["resumed"] and not told["place"]["from_start"] and (saved := earlier.outcome()):
                 if command_line.json:
                     print(json.dumps(saved), flush=True)
@@ -134,12 +140,16 @@ def _catalog(files: Any, output: str | os.PathLike | None, options: dict[str, An
         _engine.run_command_job(run_options, identity, run)
         if "delivered_by" in outcome:
             return None
-        if options.get("map"):
-            _engine.note_written_by_job(os.fsencode(os.path.expanduser(options["map"])))
-        if output is None and shared_name:
-            cleanup.callback(Path(catalog).unlink, missing_ok=True)
-        with _read_back.as_published(os.fspath(catalog), bytes.fromhex(outcome.pop("summary"))) as held:
-            table = {".csv": _read_csv, ".parquet": _read_parquet}.get(Path(held).suffix, _read_variables)(held)
+        for path in _cutoffs.paths(options, options.get("map")):
+            _engine.note_written_by_job(os.fsencode(path))
+        tables = []
+        for path, summary in zip(_cutoffs.paths(options, catalog), outcome.pop("summary").split(","), strict=True):
+            if output is None and shared_name:
+                cleanup.callback(Path(path).unlink, missing_ok=True)
+            with _read_back.as_published(path, bytes.fromhex(summary)) as held:
+                read = {".csv": _read_csv, ".parquet": _read_parquet}.get(Path(held).suffix, _read_variables)
+                tables.append(read(held))
+    table = _cutoffs.joined(options, tables)
     if "date" in table:
         with contextlib.suppress(ValueError):  # such as the 30th of February
             dates = table["date"]
@@ -225,11 +235,11 @@ def _read_variables(path: str | os.PathLike) -> "pandas.DataFrame":
     return table
 
 
-def _scratch_catalog(shared_name: str | None, job_dir: Path) -> Path:
+def _scratch_catalog(shared_name: str | None, job_dir: Path, marks: str) -> Path:
     """In the job's directory it stays, since a resume of the script reads it again."""
     if shared_name is not None:  # the machines of a job must all be given the same arguments
-        return Path(f".blockwork-census-{hashlib.sha256(shared_name.encode()).hexdigest()[:16]}.csv")
-    return job_dir / ".blockwork-census.csv"
+        return Path(f".blockwork-census-{hashlib.sha256(shared_name.encode()).hexdigest()[:16]}{marks}.csv")
+    return job_dir / f".blockwork-census{marks}.csv"
 
 
 def _run(words: list[str], handover: str, advice: Callable[[], bytes], prints: bool) -> dict[str, Any]:

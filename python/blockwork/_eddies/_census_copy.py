@@ -108,7 +108,8 @@ class Description:
         self.may_have_lost_land: set[str] = set()  # fields whose files have land that they lack
         variables = {name: dataset.variables[name] for name in used_names(dataset, named)}
         self._fields = [name for name, variable in variables.items() if variable.dims != (name,) and (
-            VELOCITIES.fullmatch(str(name)) or name in map(options.get, ("u", "v", "ssh")))]
+            VELOCITIES.fullmatch(str(name)) or name in map(options.get, ("u", "v", "ssh"))
+            or name in (options.get("measure") or ()))]
         self._projections = {name: attrs for field in self._fields for name, attrs in projections_of(field).items()}
         self.chosen_coordinates: Collection[str] = ()  # those that the census takes for the cells'
         self.time_axes: dict[str, str] = {}  # of each field, the one that the census takes for time, or ""

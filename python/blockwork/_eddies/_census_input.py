@@ -42,6 +42,7 @@ def files_for(dataset: Any, options: dict[str, Any], folder_for_copy: Callable[[
     if not options.get("leading") and _leads_with_records(dataset, options):
         options["leading"] = "time"
     named = {options[name] for name in ("u", "v", "ssh", "x", "y", "mask") if options.get(name)}
+    named |= set(options.get("measure") or ())
     if missing := named - set(dataset.variables):
         raise BadInput(f"the Dataset has no variable {min(missing)!r}, but only {list(dataset.data_vars)}")
     named |= _twins(options) & set(dataset.variables)

@@ -10,7 +10,7 @@ from .. import _engine
 from .._errors import BadInput
 from ._notebook import is_in_notebook
 
-_REPEATED = ("kill", "freeze", "copy_of")
+_REPEATED = ("kill", "freeze", "copy_of", "measure")
 
 
 def as_words(options: Mapping[str, Any]) -> list[str]:

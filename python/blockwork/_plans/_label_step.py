@@ -29,7 +29,7 @@ def checked_measure(measure: Any) -> Mapping[str, Any]:
     return measure
 
 
-def _whole_number(value: Any, argument: str, least: int) -> int:
+def whole_number(value: Any, argument: str, least: int) -> int:
     if not isinstance(value, numbers.Integral) or value < least:
         raise BadInput(f"`{argument}` must be a whole number, {least} or more, and not {value!r}")
     return int(value)
@@ -91,8 +91,8 @@ class LabelStep:
             return _bound(above, "above", dtype), _bound(below, "below", dtype)
 
         settings = (*bounds_for(np.dtype("i8") if dtype is None else dtype),  # for integers they stay as given
-                    min(_whole_number(connectivity, "connectivity", 1), len(dims)),
-                    min(_whole_number(min_cells, "min_cells", 0), 2 ** 63 - 1), track_axis, keep_labels)
+                    min(whole_number(connectivity, "connectivity", 1), len(dims)),
+                    min(whole_number(min_cells, "min_cells", 0), 2 ** 63 - 1), track_axis, keep_labels)
         if None not in settings[:2] and settings[0] >= settings[1]:
             warn(f"no value is both above {above} and below {below}. For both extremes, label abs(field), or a "
                  "mask such as (field < low) | (field > high)")

@@ -1,0 +1,19 @@
+#pragma once
+
+#include <blockwork/algorithms/label_links.hpp>
+#include <blockwork/detail/tail_file.hpp>
+#include <blockwork/io/table.hpp>
+
+#include "census/catalog.hpp"
+
+namespace census {
+
+// What a census writes for one of its thresholds. All thresholds have the same kinds of output.
+struct Outputs {
+  bw::TableOutput<Row> catalog;
+  std::optional<std::string> labels{};  // the path
+  std::optional<bw::TableOutput<bw::LabelLink>> links{};
+  std::optional<bw::detail::TailFile> map{};
+};
+
+}  // namespace census

@@ -1,0 +1,131 @@
+#include "grids/measured.hpp"
+
+#include <fmt/format.h>
+
+#include <blockwork/detail/long_record.hpp>
+#include <cmath>
+
+#include "grids/file_axes.hpp"
+#include "grids/model_fields.hpp"
+#include "grids/stagger.hpp"
+
+namespace bw::grids {
+namespace {
+
+using enum ModelAxes::Axis;
+
+struct Finder {
+  const Dataset& dataset;
+  std::span<const FileVariable> us;
+  const FileVariable& v;
+  const CoordinatePair& cells;
+  const Series& velocity;
+  const ModelOptions& options;
+  Stagger stagger;
+  const FileVariable& u = us[0];
+
+  Variable find(const std::string& name) const {
+    std::vector<FileVariable> parts = required_variables(dataset, name, "--measure");
+    const std::optional<CoordinatePair> named = named_cells(dataset, options);
+    for (FileVariable& part : parts) {
+      if (part.rank() < 2) refuse_cells(part);
+      part = on_cells(arranged(part, named, options), u, v);
+      if (part.rows() != u.rows() || part.columns() != v.columns()) refuse_cells(part);
+      part.check_lengths();
+    }
+    if (is_on_faces(parts[0])) refuse_cells(parts[0]);
+    check_lies_on_cells(cells, parts[0], dataset);
+    Series series = join_files(parts, {options.ignore_dates});
+    return on_levels(on_snapshots(series, parts), parts[0]);
+  }
+
+  [[noreturn]] void refuse_cells(const FileVariable& part) const {
+    part.refuse(
+        fmt::format("{} is not on the {} by {} cells; interpolate it to them to --measure it",
+                    part.describe(), u.rows(), v.columns()));
+  }
+
+  // Whether it lies where u does and v does not, or the other way round.
+  bool is_on_faces(const FileVariable& part) const {
+    if (stagger == Stagger::none) return false;
+    if (part.name() == u.name() || part.name() == v.name()) return true;
+    const auto plane_of = [](const FileVariable& one) {
+      return std::array{one.dimension(-2), one.dimension(-1)};
+    };
+    if (plane_of(u) != plane_of(v)) {
+      return plane_of(part) == plane_of(u) || plane_of(part) == plane_of(v);
+    }
+    const auto x_of = [&](const FileVariable& one) -> const VariableInfo* {
+      const std::optional<CoordinatePair> own = own_coordinates(one, dataset);
+      return own ? own->x.file->find(own->x.name()) : nullptr;
+    };
+    if (x_of(u) != x_of(v)) return x_of(part) == x_of(u) || x_of(part) == x_of(v);
+    return (part.file == u.file) != (part.file == v.file);
+  }
+
+  // A variable without times serves for all snapshots, or for those of its own file.
+  Variable on_snapshots(Series& series, std::span<const FileVariable> parts) const {
+    const std::size_t count = series.times().size();
+    const std::size_t snapshots = velocity.times().size();
+    if (count == snapshots) {
+      series.check_same_dates(velocity);
+      return series.values();
+    }
+    // What files that were not inspected hold is known only for variables that have times.
+    const auto is_presumed = [](const FileVariable& one) { return detail::is_presumed(*one.file); };
+    const bool is_timeless = count == parts.size() && std::ranges::none_of(parts, is_presumed) &&
+                             (!parts[0].has_time() || series.dates().empty());
+    if (is_timeless && count == 1) {
+      return Variable::join(std::vector(snapshots, series.values()), time_axis);
+    }
+    if (is_timeless &&
+        std::ranges::equal(parts, us, {}, &FileVariable::file, &FileVariable::file)) {
+      std::vector<Variable> repeated;
+      for (std::size_t file = 0; file < us.size(); ++file) {
+        repeated.insert(repeated.end(), us[file].has_time() ? us[file].info->shape[0] : 1,
+                        on_four_axes(parts[file]));
+      }
+      return Variable::join(repeated, time_axis);
+    }
+    parts[0].refuse(fmt::format(
+        "'{}' has {} snapshots, but '{}' has {}; to --measure it, give files of the same dates",
+        parts[0].name(), count, u.name(), snapshots));
+  }
+
+  // The flow of a height is that of the surface.
+  Variable on_levels(const Variable& values, const FileVariable& first) const {
+    if (!first.has_depth()) return values;
+    const std::int64_t levels = values.shape()[depth_axis];
+    if (options.ssh && !u.has_depth() && (levels == 1 || first.coordinate(-3))) {
+      const std::vector<double> depths = read_depth(first, dataset.files()).values;
+      const auto top = std::ranges::min_element(depths, {}, [](double z) { return std::abs(z); });
+      Box surface = values.box();
+      surface.lower[depth_axis] = top - depths.begin();
+      surface.upper[depth_axis] = surface.lower[depth_axis] + 1;
+      return values.slice(surface);
+    }
+    const std::int64_t wanted = velocity.values().shape()[depth_axis];
+    if (levels != wanted) {
+      first.refuse(fmt::format(
+          "'{}' has {} levels, but '{}' has {}; to --measure it, cut both to the same ones",
+          first.name(), levels, u.name(), wanted));
+    }
+    check_same_levels(u, first);
+    return values;
+  }
+};
+
+}  // namespace
+
+std::vector<ModelField> find_measured(const Dataset& dataset, std::span<const FileVariable> us,
+                                      const FileVariable& v, const CoordinatePair& cells,
+                                      const Series& velocity, const ModelOptions& options,
+                                      Stagger stagger) {
+  const Finder finder{dataset, us, v, cells, velocity, options, stagger};
+  std::vector<ModelField> fields;
+  fields.reserve(options.measure.size());
+  for (const std::string& name : options.measure) fields.push_back({name, finder.find(name)});
+  return fields;
+}
+
+}  // namespace bw::grids
