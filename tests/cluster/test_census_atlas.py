@@ -41,10 +41,11 @@ def without_velocities(path):
     return path
 
 
-def flickering(folder):
+def flickering(folder, repeats=1):
     """Its eddies vanish for a few snapshots here and there, and in one snapshot there are none."""
     ocean = swirls((14, 2, 30, 40))
     ocean.u[3:5, :, :15] = ocean.u[6:11, :, :, :20] = ocean.u[12] = np.nan
+    ocean.u, ocean.v = (np.concatenate([values] * repeats) for values in (ocean.u, ocean.v))
     return add(ocean.write(folder / "ocean.nc"), "temp")
 
 
@@ -167,7 +168,8 @@ def test_each_value_gives_the_outputs_of_its_own_run(jobs, option, values):
 @pytest.mark.parametrize("fault", ["--kill m0@3", "--kill m1@40 --commit every", "--kill m2@90 --commit every",
                                    "--freeze m1@20"])
 def test_a_death_changes_nothing(jobs, fault):
-    path, options = flickering(jobs.folder), "--measure temp --gap 3"
+    """The record is long enough for every machine to be dealt many more rounds than these."""
+    path, options = flickering(jobs.folder, 20), "--measure temp --gap 3"
     census(jobs, path, options, "--sigma 0.1,0.4 --links links{sigma}.csv --blocks 1,1,2,3 --window 1", fault,
            name="eddies{sigma}.csv", layout="--machines 3 --processes 2")
     assert jobs.latest.outcome()["recoveries"] >= 1
