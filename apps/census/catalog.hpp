@@ -36,14 +36,14 @@ struct Row {
   std::int64_t track = 0;
   std::int64_t snapshot = 0;
   Eddy eddy;
-  const Summary* measured = nullptr;  // the first of one for each variable, which Rows owns
+  const Summary* measured = nullptr;  // the first of one for each variable, which CatalogRows owns
 
   double radius() const { return std::sqrt(eddy.area / std::numbers::pi); }
   bool cyclonic() const { return static_cast<float>(eddy.rotation) * eddy.y > 0; }  // on a sphere
 };
 
 // Some rows of the catalog. Copies share the summaries.
-struct Rows {
+struct CatalogRows {
   std::vector<Row> all;
   std::vector<std::shared_ptr<const std::vector<Summary>>> summaries;
 };

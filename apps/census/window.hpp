@@ -52,7 +52,7 @@ struct Findings {
   struct OfCutoff {
     bw::Labelling labelling;
     bw::Linking linking{};
-    Rows rows{};  // which take the place of `labelling` once the tracks are known
+    CatalogRows rows{};  // which take the place of `labelling` once the tracks are known
 
     // Rows are written in the step that makes them.
     void serialize(auto& archive) { archive(labelling, linking); }

@@ -203,8 +203,8 @@ def test_a_variable_of_other_cells_is_refused(tmp_path, shape, other, says):
 @pytest.mark.parametrize("more", ["--sigma 0.1,0.2", "--measure u", "--links l.csv --gap 3"])
 def test_the_memory_that_is_asked_for_counts_each_option(tmp_path, more):
     def megabytes(options):
-        done = blockwork("census --synthetic 8,42,2400,3600 --blocks 8,1,1,1 -o c{sigma}.csv --processes 1 --memory 100M",
-                         options, cwd=tmp_path)
+        done = blockwork("census --synthetic 8,42,2400,3600 --blocks 8,1,1,1 -o c{sigma}.csv",
+                         "--processes 1 --memory 100M", options, cwd=tmp_path)
         return int(done.stderr.partition("needs --memory ")[2].partition("M")[0])
 
     assert megabytes(more) > megabytes("") + 200

@@ -61,7 +61,7 @@ TEST(Catalog, NamesTheLastCellOfTheFullSize) {
     }
   });
   rig.run(labeller.exchanges());
-  Rows rows;
+  CatalogRows rows;
   rig.each([&](bw::Labelling& labelling, const bw::Block&) {
     labelling.replace_measures([&](const auto& sums) { return describe_eddies(sums, geometry); });
     for (const bw::RegionTable& eddies : labelling.take_regions()) add_rows(eddies, rows);

@@ -222,7 +222,7 @@ bw::Bytes describe_eddies(const bw::RegionTable& eddies, const Geometry& geometr
   return bw::to_bytes(described);
 }
 
-void add_rows(const bw::RegionTable& eddies, Rows& rows) {
+void add_rows(const bw::RegionTable& eddies, CatalogRows& rows) {
   auto [described, summaries] = bw::from_bytes<Described>(eddies.measures);
   const std::size_t fields = summaries.empty() ? 0 : summaries.size() / described.size();
   const Summary* const first = summaries.data();

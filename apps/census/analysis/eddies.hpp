@@ -19,6 +19,6 @@ void label_cores(Cores cores, const bw::RunLayout& layout, const Geometry& geome
 bw::Bytes describe_eddies(const bw::RegionTable& eddies, const Geometry& geometry);
 
 // The catalog's rows for the eddies of one snapshot, once they are described and have their tracks.
-void add_rows(const bw::RegionTable& eddies, Rows& rows);
+void add_rows(const bw::RegionTable& eddies, CatalogRows& rows);
 
 }  // namespace census
