@@ -52,15 +52,19 @@ struct Finder {
     const auto plane_of = [](const FileVariable& one) {
       return std::array{one.dimension(-2), one.dimension(-1)};
     };
+    // NEMO has a file for each kind of point.
+    const bool is_beside_one = (part.file == u.file) != (part.file == v.file);
     if (plane_of(u) != plane_of(v)) {
-      return plane_of(part) == plane_of(u) || plane_of(part) == plane_of(v);
+      const std::array of_cells{cells.y.dimension(cells.is_1d() ? -1 : -2), cells.x.dimension(-1)};
+      return plane_of(part) == plane_of(u) || plane_of(part) == plane_of(v) ||
+             (is_beside_one && plane_of(part) != of_cells);
     }
     const auto x_of = [&](const FileVariable& one) -> const VariableInfo* {
       const std::optional<CoordinatePair> own = own_coordinates(one, dataset);
       return own ? own->x.file->find(own->x.name()) : nullptr;
     };
     if (x_of(u) != x_of(v)) return x_of(part) == x_of(u) || x_of(part) == x_of(v);
-    return (part.file == u.file) != (part.file == v.file);
+    return is_beside_one;
   }
 
   // A variable without times serves for all snapshots, or for those of its own file.
