@@ -9,6 +9,7 @@ import pytest
 from harness import ROOT, blockwork, words
 from oceans import Ocean, census, read_rows, swirls
 from test_census_grids import SmallRing, noise, write
+from test_north_fold import small, waves
 
 AXES = "time", "depth", "y", "x"
 
@@ -100,6 +101,13 @@ def test_curvilinear_grids(jobs, halo, layout):
     files = write(jobs, SmallRing(halo), layout, noise)
     add(files[0], "temp")
     assert checked(jobs, files, "--measure temp --links links.csv", "--blocks 2,1,3,5")
+
+
+@pytest.mark.parametrize("kind", ["mom", "nemo-t"])
+def test_across_the_north_fold(jobs, kind):
+    files = write(jobs, small(kind), "eastward", waves)
+    add(files[0], "temp")
+    assert checked(jobs, files, "--sigma 0.01 --smooth 1 --measure temp --links links.csv", "--blocks 2,1,2,5")
 
 
 def test_nemo_has_its_cells_in_a_third_file(jobs):
