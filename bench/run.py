@@ -9,6 +9,7 @@ import subprocess
 import sys
 
 import analyses
+import atlas
 import baseline
 import census_speed
 import commit_cost
@@ -18,6 +19,7 @@ import drill
 import eddies
 import grids
 import labelling
+import lasting
 import long_records
 import memory
 import objects
@@ -38,6 +40,7 @@ BENCHMARKS = {
     "memory-growth": memory.growth, "memory-limit": memory.limited, "spilling": memory.rivals,
     "full-size": memory.full_size,
     "curvilinear": grids.curvilinear, "labels": grids.labels,
+    "thresholds": atlas.thresholds, "atlas": atlas.additions,
     "death": eddies.death, "even": drill.even, "hot": drill.hot, "commits": drill.commits,
     "all-reduce": drill.all_reduce, "commit-cost": commit_cost.compare,
     "recovery": drill.recovery, "merges": script("merges.py"), "python": script("python_stencil.py"),
@@ -49,6 +52,7 @@ BENCHMARKS = {
     "census-files": census_speed.files, "census-death": census_speed.one_death,
     "census-deaths": census_speed.many_deaths,
     "sliding": sliding.compare, "slow-link": script("slow_link.py"),
+    "lasting": lasting.compare,
     "short-death": detection.short_death,
     "label": labelling.compare, "analyses": analyses.compare,
     "persistence": script("persistence.py", ROOT / "build/venv/bin/python"),
