@@ -185,11 +185,11 @@ void LogDriver::find_committed(const ClusterSnapshot& cluster) {
     if (whole.empty()) damaged_holders_.push_back(machine);
   }
   // A new replica that asked such a holder would lose a transfer's timeout, in each generation.
-  const auto seems_dead = [&](const auto& holder) {
-    return cluster.seems_dead(*cluster.replicas.peer(holder.first));
+  const auto is_poor = [&](const auto& holder) {
+    const PeerState& peer = *cluster.replicas.peer(holder.first);
+    return cluster.seems_dead(peer) || cluster.standings.has_slow_io(peer.node.name, cluster.now);
   };
-  if (!whole.empty() && !std::ranges::all_of(holders_, seems_dead))
-    std::erase_if(holders_, seems_dead);
+  if (!whole.empty() && !std::ranges::all_of(holders_, is_poor)) std::erase_if(holders_, is_poor);
 }
 
 // The replica that has come furthest is named first, so one that is slow or dead delays nothing.

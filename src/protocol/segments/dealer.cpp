@@ -224,6 +224,23 @@ Round Dealer::listed_through(const ClusterSnapshot& cluster) const {
   return Round(end);
 }
 
+std::optional<EpochChange> Dealer::evict_slow_machines(const ClusterSnapshot& cluster) const {
+  if (!cluster.total || cluster.standings.count(Incident::Kind::slow_io, cluster.now) == 0 ||
+      cluster.settings.recovery == Recovery::rollback || !cluster.absences.silent.empty() ||
+      cluster.is_commit_at_risk())
+    return std::nullopt;
+  const std::vector<Capacity> best = capacities(cluster, cluster.view, cluster.record.health, {});
+  EpochChange change(cluster.record);
+  change.kind = EpochChange::Kind::move;
+  for (const auto& [machine, heartbeat] : cluster.heartbeats) {
+    if (heartbeat.progress.slowest &&
+        cluster.standings.has_slow_io(heartbeat.node.name, cluster.now) &&
+        std::ranges::count(best, machine, &Capacity::machine) == 0)
+      change.evict(machine, "has a slow link or disk");
+  }
+  return change.is_needed() ? std::optional(std::move(change)) : std::nullopt;
+}
+
 std::optional<Record> Dealer::commit(const ClusterSnapshot& cluster) {
   if (!is_checkpoint_open()) return std::nullopt;
   const std::int64_t end = committer_.checkpoint()->end;

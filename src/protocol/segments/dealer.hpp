@@ -1,5 +1,6 @@
 #pragma once
 
+#include "protocol/coordinator/epoch_change.hpp"
 #include "protocol/segments/hands.hpp"
 #include "protocol/segments/prefix_committer.hpp"
 
@@ -29,6 +30,10 @@ class Dealer {
   Round listed_through(const ClusterSnapshot& cluster) const;
   Round round_to_commit() const;  // every_round if no checkpoint is open
   std::optional<Record> commit(const ClusterSnapshot& cluster);
+
+  // Every later segment would wait while the seams and pieces of a machine with a slow link or disk
+  // left it. Computing them again is quicker, so it is evicted, and rejoins without any.
+  std::optional<EpochChange> evict_slow_machines(const ClusterSnapshot& cluster) const;
 
   bool is_checkpoint_open() const { return committer_.checkpoint().has_value(); }
   // Whether the next segment needs a seam that has been dropped, so that the job must roll back.

@@ -60,6 +60,7 @@ struct Surroundings : NodeHost, Store {
   // A replica manager has no use for the rest.
   std::uint64_t random() override { std::abort(); }
   Ledger& ledger() override { std::abort(); }
+  std::uint64_t take_arrived_bytes() override { return 0; }
   Congestion take_measured_congestion() override { std::abort(); }
   void allow_for(Congestion /*congestion*/) override { std::abort(); }
   WorkerGroup start_workers(IncarnationId /*incarnation*/) override { std::abort(); }

@@ -43,7 +43,7 @@ struct Story : Observer {
   void expect_relieved(std::size_t victim) {
     const Record& record = *run.world().ledger.record();
     const std::string& name = run.world().machines[victim].name;
-    EXPECT_LT(last_load_at[victim], judged_at + 2s);
+    EXPECT_LT(last_load_at[victim], judged_at + 1s);
     EXPECT_GT(last_load_at[machines - 1], judged_at + 5s);
     EXPECT_EQ(std::ranges::count(record.outcome->log.holders, *record.view->find(name)), 0);
     EXPECT_NE(record.view->coordinator.name, name);

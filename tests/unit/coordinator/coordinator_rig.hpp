@@ -28,6 +28,7 @@ struct RecordingNodeHost : NodeHost, Ledger {
   }
   std::uint64_t random() override { std::abort(); }
   Store& store() override { std::abort(); }
+  std::uint64_t take_arrived_bytes() override { return 0; }
   Congestion take_measured_congestion() override { std::abort(); }
   void allow_for(Congestion) override { std::abort(); }
   WorkerGroup start_workers(IncarnationId) override { std::abort(); }
