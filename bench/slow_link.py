@@ -7,6 +7,7 @@ import os
 import random
 import subprocess
 import sys
+import time
 from collections.abc import Iterator
 from functools import partial
 
@@ -41,6 +42,11 @@ def compare(far_end: str) -> None:
         class Linked(Fleet):
             def place(self, number: int) -> tuple[str, str]:
                 return (far_end, "10.9.0.100") if number == slow else ("", f"10.9.0.{number + 1}")
+
+            def add(self, core: int) -> subprocess.Popen:
+                while len(self.nodes) == 1 and self.nodes[0].poll() is None and not self.status().get("coordinator"):
+                    time.sleep(0.01)
+                return super().add(core)
 
         with Linked(census, cores_for(MACHINES - (slow is None))) as fleet:
             seconds, _, digest = fleet.finish()
