@@ -46,6 +46,9 @@ void LedgerView::learn(Record record, Notes notes) {
     status_seen_at_.reset();
     status_stalled_for_ = {};
   }
+  // A job of which a holder has just given a sign is not deserted.
+  if (record_.view && record.holder_signs != record_.holder_signs)
+    first_written_at_ = Duration::min();
   if (write_ == Write::unsure) write_ = Write::idle;
   failed_swaps_ = 0;
   proposals_.clear();

@@ -74,7 +74,8 @@ class Node {
   Saver saver_;
   Restorer restorer_;
   OutputReplicas output_{context_, replica_manager_, [this] { send_heartbeat(); }};
-  LastingClient lasting_{context_, replica_manager_, [this](const BlobGiven& one) { on_blob(one); },
+  LastingClient lasting_{context_, replica_manager_,
+                         [this](const auto& visit) { for_each_transfer(visit); },
                          [this] { send_heartbeat(); }};
   std::optional<Keeper> keeper_;  // in a job that slides
   std::optional<Coordinator> coordinator_;

@@ -3,10 +3,11 @@
 namespace bw {
 
 LastingClient::LastingClient(NodeContext& context, ReplicaManager& replica_manager,
-                             Retrieval::Give give, std::function<void()> changed)
+                             Retrieval::ForEachTransfer for_each_transfer,
+                             std::function<void()> changed)
     : context_(context),
       replica_manager_(replica_manager),
-      give_(std::move(give)),
+      for_each_transfer_(std::move(for_each_transfer)),
       changed_(std::move(changed)) {
   context.retrieve = std::bind_front(&LastingClient::retrieve, this);
 }
@@ -48,8 +49,8 @@ void LastingClient::begin_upload(const UploadRequest& request) {
 void LastingClient::retrieve(Hash manifest, const std::vector<Hash>& hashes) {
   std::optional<Retrieval::Sources> sources = sources_of(manifest);
   if (!sources) return;
-  const auto [entry, is_new] =
-      retrievals_.try_emplace(manifest, context_, context_.host.lasting_place(record_.run), give_);
+  const auto [entry, is_new] = retrievals_.try_emplace(
+      manifest, context_, context_.host.lasting_place(record_.run), manifest, for_each_transfer_);
   if (is_new) {
     context_.host.note(Event::retrieval, sources->index ? "from the lasting copy"
                                                         : "from the store of an absent machine");

@@ -10,9 +10,9 @@ namespace bw {
 // as the coordinator asks.
 class LastingClient {
  public:
-  // `give` takes the blobs that were retrieved. `changed` is called when there is news to report.
-  LastingClient(NodeContext& context, ReplicaManager& replica_manager, Retrieval::Give give,
-                std::function<void()> changed);
+  // `changed` is called when there is news to report.
+  LastingClient(NodeContext& context, ReplicaManager& replica_manager,
+                Retrieval::ForEachTransfer for_each_transfer, std::function<void()> changed);
 
   void on_record(const Record& record);  // also the one that has the outcome
   void on_requests(const LastingRequests& requests);
@@ -32,7 +32,7 @@ class LastingClient {
 
   NodeContext& context_;
   ReplicaManager& replica_manager_;
-  Retrieval::Give give_;
+  Retrieval::ForEachTransfer for_each_transfer_;
   std::function<void()> changed_;
   Record record_;
   std::optional<Upload> upload_;

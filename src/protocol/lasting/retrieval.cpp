@@ -8,8 +8,12 @@ constexpr std::uint64_t max_gap_bytes = 256 << 10;
 
 }  // namespace
 
-Retrieval::Retrieval(NodeContext& context, LastingPlace* place, Give give)
-    : context_(context), place_(place), give_(std::move(give)) {
+Retrieval::Retrieval(NodeContext& context, LastingPlace* place, Hash manifest,
+                     ForEachTransfer for_each_transfer)
+    : context_(context),
+      place_(place),
+      source_(lasting_source(manifest)),
+      for_each_transfer_(std::move(for_each_transfer)) {
   if (place != nullptr) reader_.emplace(*place, /*keeps_blobs=*/true);
 }
 
@@ -87,7 +91,7 @@ std::vector<Hash> Retrieval::give(const std::vector<Blob>& blobs, std::vector<Ha
     given.insert(blob.hash);
     open_.erase(blob.hash);
     lacking_.erase(blob.hash);
-    give_({blob.hash, blob.bytes, blob.checksum});
+    for_each_transfer_([&](Transfer& one) { one.on_blob({blob.hash, blob.bytes, blob.checksum}); });
   }
   std::erase_if(wanted, [&](Hash hash) { return given.contains(hash); });
   return wanted;
@@ -101,11 +105,9 @@ void Retrieval::refuse(const std::vector<Hash>& hashes) {
 }
 
 void Retrieval::tick() {
-  if (context_.now < refuse_at_) return;
-  for (const Hash hash : std::exchange(to_refuse_, {})) {
-    open_.erase(hash);
-    give_({hash, std::nullopt});
-  }
+  if (to_refuse_.empty() || context_.now < refuse_at_) return;
+  for (const Hash hash : std::exchange(to_refuse_, {})) open_.erase(hash);
+  for_each_transfer_([&](Transfer& one) { one.on_broken(source_); });
 }
 
 bool Retrieval::is_failing() const {

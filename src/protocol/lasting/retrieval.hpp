@@ -1,6 +1,7 @@
 #pragma once
 
 #include "protocol/lasting/index_reader.hpp"
+#include "protocol/node/transfer.hpp"
 
 namespace bw {
 
@@ -12,10 +13,12 @@ class Retrieval {
     std::optional<BlobLocation> index;  // in the lasting place
     OrphanedStores::Paths stores;
   };
-  using Give = std::function<void(const BlobGiven&)>;
+  using ForEachTransfer = std::function<void(const std::function<void(Transfer&)>&)>;
 
-  // `place` may be null. `give` is called later, once for each blob that is asked for.
-  Retrieval(NodeContext& context, LastingPlace* place, Give give);
+  // `place` may be null. The node's transfers are later given each blob, or told that the source
+  // broke.
+  Retrieval(NodeContext& context, LastingPlace* place, Hash manifest,
+            ForEachTransfer for_each_transfer);
 
   void set_sources(Sources sources);
   void serve(const std::vector<Hash>& hashes);
@@ -33,7 +36,8 @@ class Retrieval {
 
   NodeContext& context_;
   LastingPlace* place_;
-  Give give_;
+  Address source_;
+  ForEachTransfer for_each_transfer_;
   Sources sources_;
   std::optional<IndexReader> reader_;
   std::optional<BlobLocation> index_read_;  // from which `locations_` are

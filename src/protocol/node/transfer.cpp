@@ -55,6 +55,9 @@ void Transfer::ask() {
 
 void Transfer::on_blob(const BlobGiven& given) {
   if (!asked_.contains(given.hash)) return;
+  // A machine's refusal is meant for another transfer, which may repeat its request in step with
+  // ours.
+  if (!given.blob && manifest_of_source(source())) return;
   if (!given.blob) return try_next_source();
 
   const std::uint64_t bytes = wanted_.extract(given.hash).mapped();

@@ -93,12 +93,16 @@ class Lasting : public Checker {
     }
   }
 
-  // The 5 s that are promised, and time for a disk that reads each blob by itself.
+  // The 5 s that are promised, and time for a disk that reads each blob by itself. In some seeds
+  // each blob is also an object.
   Duration allowed_lag() const {
     std::size_t blobs = 0;
     for (const Machine& machine : world_.machines)
       blobs = std::max(blobs, machine.disk.contents().size());
-    return 5s + 5 * blobs * world_.hardware.disk_latency;
+    const bool has_tiny_objects = world_.settings.lasting_object_bytes < 1000;
+    return 5s + 5 * blobs *
+                    (world_.hardware.disk_latency +
+                     (has_tiny_objects ? world_.hardware.ledger_latency : 0s));
   }
 
   void on_second() override {
