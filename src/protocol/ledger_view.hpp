@@ -85,6 +85,7 @@ class LedgerView {
   Duration status_stalled_for_{};
   CheckpointHistory checkpoint_history_;
   std::vector<MachineId> silent_machines_;
+  Time joined_at_{};  // on the host's clock, which also runs while this process is stopped
   std::optional<Duration> first_written_at_;  // of the statuses that were read
   Duration last_written_at_{};
 };

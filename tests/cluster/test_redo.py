@@ -1,5 +1,6 @@
 """`--on-loss redo`: a job that has lost every holder of something computes that again, with nobody to tell it to."""
 
+import resource
 import signal
 
 import pytest
@@ -81,3 +82,14 @@ def test_what_is_lost_between_the_end_and_the_publication_is_made_again(cluster,
     send_signal([machine.node.process.pid for machine in left], signal.SIGCONT)
     (giver,) = cluster.answers(left)
     assert "are gone; running the job again" in giver.node.stderr
+
+
+def test_a_result_that_its_holders_cannot_write_is_not_computed_again(cluster):
+    load = Writing("table.nc", "-", cells=(6, 6, 8), rows=20_000)
+    writer_of(cluster.build(load).start())
+    for machine in cluster:
+        resource.prlimit(machine.node.process.pid, resource.RLIMIT_FSIZE, (1 << 20, 1 << 20))
+    cluster.release()
+    for machine in cluster:
+        assert machine.node.wait() == 1 and "running the job again" not in machine.node.stderr
+    assert any("see there why it has failed" in machine.node.stderr for machine in cluster)

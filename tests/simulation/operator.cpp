@@ -42,7 +42,7 @@ Machine* find_stand_in(World& world) {
   Machine* sound = nullptr;
   bool is_any_bad = false;
   for (Machine& machine : world.machines) {
-    if (!machine.up()) continue;
+    if (!machine.up() || machine.node()->held()) continue;
     const bool may_work = may_work_for(record->launch, machine.node()->ticket);
     if (may_work && machine.defect == Defect::none) return nullptr;
     is_any_bad |= may_work;

@@ -117,7 +117,7 @@ TEST(Redo, HoldersThatReturnSoonAfterwardsBringTheOldCommitBack) {
   EXPECT_EQ(story.events["reinstate"], 1);
 }
 
-// The first 10 s are the wait for the old machines that any job makes after everything has stopped.
+// It takes one failure timeout to replace the old coordinator, and another to evict the others.
 TEST(Redo, ANewFleetDoesNotWaitAgainForHoldersThatHaveLongBeenSilent) {
   Scenario scenario = plain_job(6);
   scenario.hardware.spares = scenario.settings.machines = 3;
@@ -137,7 +137,7 @@ TEST(Redo, ANewFleetDoesNotWaitAgainForHoldersThatHaveLongBeenSilent) {
     EXPECT_TRUE(story.record().is_done());
     EXPECT_EQ(story.events["pause"], 1);
     EXPECT_GT(story.events["retrieval"], 0);
-    EXPECT_NEAR(Seconds(story.waited - 4s).count(), gap > 20s ? 71 : 20, 1);
+    EXPECT_NEAR(Seconds(story.waited - 4s).count(), gap > 20s ? 63 : 20, 1);
   }
 }
 
