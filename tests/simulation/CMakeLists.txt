@@ -136,7 +136,7 @@ add_sliding_seeds(WithEverything 75937500000 ${other_sliding_campaign})
 add_sliding_seeds(WithLaunches 85000000000 ${other_sliding_campaign})
 
 # These take a minute or more on one core, at least under a sanitizer. Their cost makes ctest start them first.
-set(long_stories Scale.*:Detection.Among1000*:BadMachine.NoneIsSuspected*:Simulation.ASeedReplays*:Joining.AStale*:Promise.AJobFinishesWithRoundTrips*)
+set(long_stories Progress.TheLargestOfAny*:Scale.*:Detection.Among1000*:BadMachine.NoneIsSuspected*:Simulation.ASeedReplays*:Joining.AStale*:Promise.AJobFinishesWithRoundTrips*)
 gtest_discover_tests(simulation_stories DISCOVERY_MODE PRE_TEST TEST_FILTER ${long_stories}-${left_out}
                      PROPERTIES LABELS simulation TIMEOUT 1800 COST 100)
 gtest_discover_tests(simulation_stories DISCOVERY_MODE PRE_TEST TEST_FILTER *-${long_stories}

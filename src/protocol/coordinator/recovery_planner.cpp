@@ -165,7 +165,8 @@ std::optional<Record> RecoveryPlanner::plan(const ClusterSnapshot& cluster, Epoc
 }
 
 void RecoveryPlanner::on_record(const Record& before, const Record& after) {
-  if (before.lineage.number != after.lineage.number) missing_.clear();
+  if (before.lineage.number != after.lineage.number && !std::exchange(missing_, {}).empty())
+    host_.note(Event::unpause, "the job no longer needs those blocks");
 }
 
 // Returns false, and announces nothing, while some node may still find the replicas on its disk.

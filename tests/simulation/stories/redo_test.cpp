@@ -117,7 +117,7 @@ TEST(Redo, HoldersThatReturnSoonAfterwardsBringTheOldCommitBack) {
   EXPECT_EQ(story.events["reinstate"], 1);
 }
 
-// It takes one failure timeout to replace the old coordinator, and another to evict the others.
+// It takes a few seconds to replace the old coordinator, and to find the others silent.
 TEST(Redo, ANewFleetDoesNotWaitAgainForHoldersThatHaveLongBeenSilent) {
   Scenario scenario = plain_job(6);
   scenario.hardware.spares = scenario.settings.machines = 3;
@@ -137,7 +137,9 @@ TEST(Redo, ANewFleetDoesNotWaitAgainForHoldersThatHaveLongBeenSilent) {
     EXPECT_TRUE(story.record().is_done());
     EXPECT_EQ(story.events["pause"], 1);
     EXPECT_GT(story.events["retrieval"], 0);
-    EXPECT_NEAR(Seconds(story.waited - 4s).count(), gap > 20s ? 63 : 20, 1);
+    const Duration since_turnover = story.waited - 4s;
+    EXPECT_GT(since_turnover, 20s - Timeouts::status_interval);
+    EXPECT_LT(since_turnover, std::max<Duration>(21s, gap + 10s));
   }
 }
 

@@ -7,7 +7,7 @@ struct Published {
   explicit Published(TestCluster& c) : c(c), publisher(c.host, c.record) {}
 
   const CoordinatorStatus& publish(const BlockRanges& missing = {}) {
-    publisher.publish(c.snapshot(), {missing, {}, {}, checkpoints});
+    publisher.publish(c.snapshot(), {.missing = missing, .checkpoints = checkpoints});
     return c.host.statuses.back();
   }
 
