@@ -202,6 +202,8 @@ struct Timeouts {
   // written for the second time.
   static constexpr Duration slow_copy = 20s;
   constexpr Duration upload_stalled() const { return 2 * disk; }
+  // What the lasting place has not sent in this time, plus time for its bytes, counts as missing.
+  static constexpr Duration retrieval_stalled = 10s;
 
   // ---- Blocks that have no live replica
 

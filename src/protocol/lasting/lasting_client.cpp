@@ -112,8 +112,13 @@ void LastingClient::tick() {
 LastingReport LastingClient::report() const {
   LastingReport report{upload_ ? upload_->result() : refusal_,
                        context_.host.orphaned_stores() != nullptr, looked_for_, seen_};
+  // They share a link, so none has stalled while any gets answers.
+  const bool have_stalled = std::ranges::all_of(retrievals_, [&](const auto& entry) {
+    return context_.now > entry.second.next_answer_due();
+  });
   for (const auto& [manifest, retrieval] : retrievals_) {
-    if (retrieval.is_failing()) report.unretrievable.insert(manifest);
+    if (retrieval.lacks_a_blob() || (have_stalled && retrieval.is_waiting()))
+      report.unretrievable.insert(manifest);
   }
   return report;
 }

@@ -5,6 +5,7 @@ namespace {
 
 // Reading this much that is not wanted costs less than another request.
 constexpr std::uint64_t max_gap_bytes = 256 << 10;
+constexpr std::uint64_t slowest_bytes_per_second = 1 << 20;
 
 }  // namespace
 
@@ -70,15 +71,20 @@ void Retrieval::read_waiting() {
 void Retrieval::read_range(std::vector<BlobLocation> range) {
   std::vector<Hash> wanted;
   std::ranges::transform(range, std::back_inserter(wanted), &BlobLocation::hash);
-  place_->read(std::move(range), guard_.guard([this, wanted](const auto& blobs) {
+  const std::uint64_t bytes = range.back().end_offset() - range.front().offset;
+  bytes_asked_ += bytes;
+  place_->read(std::move(range), guard_.guard([this, wanted, bytes](const auto& blobs) {
+    bytes_asked_ -= bytes;
     read_from_stores(blobs ? give(*blobs, wanted) : wanted);
   }));
 }
 
 void Retrieval::read_from_stores(const std::vector<Hash>& hashes) {
   if (hashes.empty() || sources_.stores.empty()) return refuse(hashes);
+  ++store_reads_;
   context_.host.orphaned_stores()->read(
       sources_.stores, hashes, guard_.guard([this, hashes](const std::vector<Blob>& blobs) {
+        --store_reads_;
         refuse(give(blobs, hashes));
       }));
 }
@@ -110,9 +116,11 @@ void Retrieval::tick() {
   for_each_transfer_([&](Transfer& one) { one.on_broken(source_); });
 }
 
-bool Retrieval::is_failing() const {
-  return !lacking_.empty() ||
-         (!open_.empty() && context_.now - answered_at_ > context_.timeouts().disk);
+// The size of a blob in a store is not known here.
+Time Retrieval::next_answer_due() const {
+  return answered_at_ +
+         (store_reads_ > 0 ? context_.timeouts().disk : Timeouts::retrieval_stalled) +
+         std::chrono::seconds(bytes_asked_ / slowest_bytes_per_second);
 }
 
 }  // namespace bw

@@ -24,7 +24,9 @@ class Retrieval {
   void serve(const std::vector<Hash>& hashes);
   void tick();
 
-  bool is_failing() const;  // some blob could not be had at the last try, or takes far too long
+  bool lacks_a_blob() const { return !lacking_.empty(); }  // it could not be had at the last try
+  bool is_waiting() const { return !open_.empty(); }
+  Time next_answer_due() const;  // unless other retrievals hold it up
 
  private:
   void on_index(const BlobLocation& index, IndexReader::Result result);
@@ -47,6 +49,8 @@ class Retrieval {
   std::vector<Hash> to_refuse_;
   std::set<Hash> lacking_;
   Time answered_at_{};
+  std::uint64_t bytes_asked_ = 0;  // of the lasting place
+  std::size_t store_reads_ = 0;    // that are under way
   Time refuse_at_{};
   CallbackGuard guard_;
 };
