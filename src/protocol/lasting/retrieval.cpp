@@ -5,11 +5,16 @@ namespace {
 
 // Reading this much that is not wanted costs less than another request.
 constexpr std::uint64_t max_gap_bytes = 256 << 10;
+constexpr std::uint64_t slowest_bytes_per_second = 1 << 20;
 
 }  // namespace
 
-Retrieval::Retrieval(NodeContext& context, LastingPlace* place, Give give)
-    : context_(context), place_(place), give_(std::move(give)) {
+Retrieval::Retrieval(NodeContext& context, LastingPlace* place, Hash manifest,
+                     ForEachTransfer for_each_transfer)
+    : context_(context),
+      place_(place),
+      source_(lasting_source(manifest)),
+      for_each_transfer_(std::move(for_each_transfer)) {
   if (place != nullptr) reader_.emplace(*place, /*keeps_blobs=*/true);
 }
 
@@ -66,15 +71,20 @@ void Retrieval::read_waiting() {
 void Retrieval::read_range(std::vector<BlobLocation> range) {
   std::vector<Hash> wanted;
   std::ranges::transform(range, std::back_inserter(wanted), &BlobLocation::hash);
-  place_->read(std::move(range), guard_.guard([this, wanted](const auto& blobs) {
+  const std::uint64_t bytes = range.back().end_offset() - range.front().offset;
+  bytes_asked_ += bytes;
+  place_->read(std::move(range), guard_.guard([this, wanted, bytes](const auto& blobs) {
+    bytes_asked_ -= bytes;
     read_from_stores(blobs ? give(*blobs, wanted) : wanted);
   }));
 }
 
 void Retrieval::read_from_stores(const std::vector<Hash>& hashes) {
   if (hashes.empty() || sources_.stores.empty()) return refuse(hashes);
+  ++store_reads_;
   context_.host.orphaned_stores()->read(
       sources_.stores, hashes, guard_.guard([this, hashes](const std::vector<Blob>& blobs) {
+        --store_reads_;
         refuse(give(blobs, hashes));
       }));
 }
@@ -87,7 +97,7 @@ std::vector<Hash> Retrieval::give(const std::vector<Blob>& blobs, std::vector<Ha
     given.insert(blob.hash);
     open_.erase(blob.hash);
     lacking_.erase(blob.hash);
-    give_({blob.hash, blob.bytes, blob.checksum});
+    for_each_transfer_([&](Transfer& one) { one.on_blob({blob.hash, blob.bytes, blob.checksum}); });
   }
   std::erase_if(wanted, [&](Hash hash) { return given.contains(hash); });
   return wanted;
@@ -101,16 +111,16 @@ void Retrieval::refuse(const std::vector<Hash>& hashes) {
 }
 
 void Retrieval::tick() {
-  if (context_.now < refuse_at_) return;
-  for (const Hash hash : std::exchange(to_refuse_, {})) {
-    open_.erase(hash);
-    give_({hash, std::nullopt});
-  }
+  if (to_refuse_.empty() || context_.now < refuse_at_) return;
+  for (const Hash hash : std::exchange(to_refuse_, {})) open_.erase(hash);
+  for_each_transfer_([&](Transfer& one) { one.on_broken(source_); });
 }
 
-bool Retrieval::is_failing() const {
-  return !lacking_.empty() ||
-         (!open_.empty() && context_.now - answered_at_ > context_.timeouts().disk);
+// The size of a blob in a store is not known here.
+Time Retrieval::next_answer_due() const {
+  return answered_at_ +
+         (store_reads_ > 0 ? context_.timeouts().disk : Timeouts::retrieval_stalled) +
+         std::chrono::seconds(bytes_asked_ / slowest_bytes_per_second);
 }
 
 }  // namespace bw

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "protocol/lasting/index_reader.hpp"
+#include "protocol/node/transfer.hpp"
 
 namespace bw {
 
@@ -12,16 +13,20 @@ class Retrieval {
     std::optional<BlobLocation> index;  // in the lasting place
     OrphanedStores::Paths stores;
   };
-  using Give = std::function<void(const BlobGiven&)>;
+  using ForEachTransfer = std::function<void(const std::function<void(Transfer&)>&)>;
 
-  // `place` may be null. `give` is called later, once for each blob that is asked for.
-  Retrieval(NodeContext& context, LastingPlace* place, Give give);
+  // `place` may be null. The node's transfers are later given each blob, or told that the source
+  // broke.
+  Retrieval(NodeContext& context, LastingPlace* place, Hash manifest,
+            ForEachTransfer for_each_transfer);
 
   void set_sources(Sources sources);
   void serve(const std::vector<Hash>& hashes);
   void tick();
 
-  bool is_failing() const;  // some blob could not be had at the last try, or takes far too long
+  bool lacks_a_blob() const { return !lacking_.empty(); }  // it could not be had at the last try
+  bool is_waiting() const { return !open_.empty(); }
+  Time next_answer_due() const;  // unless other retrievals hold it up
 
  private:
   void on_index(const BlobLocation& index, IndexReader::Result result);
@@ -33,7 +38,8 @@ class Retrieval {
 
   NodeContext& context_;
   LastingPlace* place_;
-  Give give_;
+  Address source_;
+  ForEachTransfer for_each_transfer_;
   Sources sources_;
   std::optional<IndexReader> reader_;
   std::optional<BlobLocation> index_read_;  // from which `locations_` are
@@ -43,6 +49,8 @@ class Retrieval {
   std::vector<Hash> to_refuse_;
   std::set<Hash> lacking_;
   Time answered_at_{};
+  std::uint64_t bytes_asked_ = 0;  // of the lasting place
+  std::size_t store_reads_ = 0;    // that are under way
   Time refuse_at_{};
   CallbackGuard guard_;
 };
