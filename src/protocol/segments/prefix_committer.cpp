@@ -54,7 +54,9 @@ void PrefixCommitter::consider(const ClusterSnapshot& cluster, const SegmentTabl
   const bool is_due = cluster.settings.commit_every > 0
                           ? holds_back(cluster, table)
                           : cluster.now - *unsaved_since_ >= time_unsaved(cluster, history);
-  if (!cluster.total || !(is_due || cluster.is_about_to_stop())) return;
+  // A machine that has only helped a team needs a commit to leave, and does not know that itself.
+  const bool is_awaited = cluster.is_any_leaving && cluster.goes_on;
+  if (!cluster.total || !(is_due || is_awaited || cluster.is_about_to_stop())) return;
   checkpoint_ = {table.frontier(), table.last_accepted()->machine, table.edge()};
   host_.note(Event::checkpoint, fmt::format("after round {}", table.frontier()));
 }

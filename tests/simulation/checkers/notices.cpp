@@ -16,6 +16,8 @@ class Notices : public Checker {
     if (event != Event::notice) return;
     if (noticed_.empty()) finished_at_first_notice_ = finished_;
     noticed_.insert(node.info.instance);
+    // The wait for the other machines may then use up most of the grace.
+    if (!node.record().view || !node.record().view->started()) is_excused_ = true;
     if (finished_on_.contains(&node.machine)) to_keep_.merge(finished_on_.at(&node.machine));
   }
 
@@ -50,7 +52,7 @@ class Notices : public Checker {
     if (!is_undisturbed()) return;
     expect(after.counters.recoveries == 0, "a notice has cost a recovery");
     if (after.may_stop.empty()) return;
-    has_stopped_ = true;
+    is_excused_ = true;
     expect(!world_.settings.has_lasting_place || !after.commit || after.is_commit_lasting(),
            "all stop before their commit is in the lasting place");
     const Round saved = after.commit ? after.commit->round : Round();
@@ -85,7 +87,7 @@ class Notices : public Checker {
   bool is_undisturbed() const {
     const auto is_notice = [](const std::string& kind) { return kind.starts_with("notice"); };
     const Scenario& scenario = truth_.scenario;
-    return !noticed_.empty() && !has_stopped_ && scenario.job.flaw == Flaw::none &&
+    return !noticed_.empty() && !is_excused_ && scenario.job.flaw == Flaw::none &&
            !scenario.job.lingers && std::ranges::all_of(truth_.faults.struck(), is_notice);
   }
 
@@ -94,7 +96,7 @@ class Notices : public Checker {
   std::set<std::int64_t> to_keep_;
   Round finished_;
   Round finished_at_first_notice_;
-  bool has_stopped_ = false;
+  bool is_excused_ = false;
 };
 
 }  // namespace
