@@ -68,6 +68,8 @@ void Faults::arm() {
 }
 
 void Faults::on_event(std::string_view event, Machine* machine) {
+  // A notice has its effect long after it has struck.
+  if (event == "notice" || event.starts_with("gone:")) last_change_ = world_.now();
   if (!armed_) return;
   const Fault& fault = plan_[next_];
   if (fault.trigger && event.starts_with(*fault.trigger)) triggered(machine);

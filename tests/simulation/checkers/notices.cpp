@@ -83,12 +83,13 @@ class Notices : public Checker {
     }
   }
 
-  // A callback that lingers may outlast the grace.
+  // A callback that lingers may outlast the grace, and so may fetching one piece at a time.
   bool is_undisturbed() const {
     const auto is_notice = [](const std::string& kind) { return kind.starts_with("notice"); };
     const Scenario& scenario = truth_.scenario;
     return !noticed_.empty() && !is_excused_ && scenario.job.flaw == Flaw::none &&
-           !scenario.job.lingers && std::ranges::all_of(truth_.faults.struck(), is_notice);
+           !scenario.job.lingers && scenario.settings.output_window_bytes > 1 &&
+           std::ranges::all_of(truth_.faults.struck(), is_notice);
   }
 
   std::set<NodeInstanceId> noticed_;
