@@ -250,7 +250,8 @@ with contextlib.suppress(ChildProcessError):
         assert blockwork("secret", jobs.folder / "secret").returncode == 0
         command[:0] = words(BLOCKWORK, "node --name a --store a --listen 127.0.0.1 --machines 1 --processes 2",
                             "--secret secret --ledger ledger --")
-    job = jobs.spawn([sys.executable, "-c", parent, *command, *words("" if on_node else "--processes 2")], jobs.folder)
+    options = words("--grace 2" if on_node else "--processes 2")
+    job = jobs.spawn([sys.executable, "-c", parent, *command, *options], jobs.folder)
     assert job.wait() == 0 and "stopped by a signal" in job.stderr, job.stderr
     assert job.stdout == "status 1\n"
 

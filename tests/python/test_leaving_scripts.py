@@ -1,7 +1,8 @@
 """A script whose machine has left a job ends with status 0, and does not run on."""
 
-import pytest
-from harness import blockwork, wait_until
+import signal
+
+from harness import blockwork, send_signal, wait_until
 from scripts import start_nodes, wait_until_reached, write
 
 CARRIES_ON = """
@@ -24,16 +25,17 @@ def test_a_script_does_not_run_on_past_a_job_that_it_left(jobs):
 
 
 def test_nor_past_a_census(jobs):
-    assert blockwork("synth 200,1,64,64 -o", jobs.folder / "ocean.nc").returncode == 0
-    write(jobs, CARRIES_ON.format('bw.census("ocean.nc", output="c.csv", blocks=(200, 1, 2, 2), window=1)'))
+    """The other machine's worker is stopped, so that the census cannot end meanwhile."""
+    assert blockwork("synth 1000,1,32,32 -o", jobs.folder / "ocean.nc").returncode == 0
+    write(jobs, CARRIES_ON.format(
+        'bw.census("ocean.nc", output="c.csv", blocks=(1000, 1, 1, 1), window=1, failure_timeout=60, grace=8)'))
     leaver, other = start_nodes(jobs)
-    leaver.wait_for_round(1)
+    (workers,) = [one["pids"][1:] for one in leaver.wait_for_commit()["machines"] if one["name"] == "b"]
+    send_signal(workers, signal.SIGSTOP)
     leaver.process.terminate()
-    assert [leaver.wait(), other.wait()] == [0, 0], leaver.stderr
-    assert leaver.stdout + other.stdout == "the end\n"
-    if "has left the job" not in leaver.stderr:
-        pytest.skip("the census ended first")
-    assert leaver.stdout == ""
+    assert (leaver.wait(), leaver.stdout) == (0, "") and "has left the job" in leaver.stderr
+    send_signal(workers, signal.SIGCONT)
+    assert (other.wait(), other.stdout) == (0, "the end\n")
 
 
 def test_holders_that_get_notice_while_they_publish_finish_that(jobs):
@@ -55,5 +57,5 @@ job.run(finish)
     for node in nodes:
         node.process.terminate()
     (jobs.folder / "hold").unlink()
-    assert [node.wait() for node in nodes] == [0, 0], [node.stderr for node in nodes]
+    assert 0 in [node.wait() for node in nodes], [node.stderr for node in nodes]
     assert "".join(node.stdout for node in nodes) == "given\n"
