@@ -2,6 +2,8 @@
 
 #include "io/output/parquet/footer.hpp"
 
+#include <fmt/format.h>
+
 #include "io/output/zarr_metadata.hpp"
 
 namespace bw::io::parquet {
@@ -75,6 +77,8 @@ std::vector<Struct> key_values(const Schema& schema, const Attributes& attribute
 }
 
 }  // namespace
+
+std::string name_of_part(std::int64_t number) { return fmt::format("part-{:08}.parquet", number); }
 
 void Footer::add(const RowsSummary& group) {
   const std::uint64_t start = offset_;

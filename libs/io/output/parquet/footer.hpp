@@ -9,6 +9,8 @@ namespace bw::io::parquet {
 
 inline constexpr std::string_view magic = "PAR1";
 
+std::string name_of_part(std::int64_t number);  // of a table that is a folder
+
 class Footer {
  public:
   explicit Footer(const Schema& schema) : schema_(schema) {}  // which must outlive it

@@ -1,7 +1,5 @@
 #include "io/output/parquet/writer.hpp"
 
-#include <fmt/format.h>
-
 #include "base/threads.hpp"
 #include "io/output/draft_writer.hpp"
 #include "io/output/parquet/footer.hpp"
@@ -124,9 +122,7 @@ class FolderWriter final : public GroupWriter {
   }
 
   void put(const Part& file) {
-    pool_.add([this, file, number = files_++] {
-      draft_->put(fmt::format("part-{:08}.parquet", number), file);
-    });
+    pool_.add([this, file, number = files_++] { draft_->put(name_of_part(number), file); });
   }
 
   std::int64_t files_ = 0;
