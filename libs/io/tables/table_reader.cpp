@@ -34,7 +34,7 @@ class ArraysTable final : public io::StoredTable {
       const Variable array = dataset_.files().front().variable(column.name);
       const auto copy = [&]<class T>(T /*zero*/, auto& out) {
         const Array<T> values = array.read<T>(box);
-        out.insert(out.end(), values.data(), values.data() + count);
+        out.insert(out.end(), values.values().begin(), values.values().end());
       };
       if (const auto* reals = std::get_if<std::vector<double>*>(&wanted.values)) {
         copy(0.0, **reals);
