@@ -106,6 +106,7 @@ struct Request {
   std::vector<std::string> files;
   std::vector<std::string> originals;  // if `files` are a copy, as Python makes of a Dataset
   bw::ModelOptions input;
+  std::vector<std::string> select;
   std::optional<std::string> synthetic;
   std::uint64_t seed = 1;
   std::optional<std::string> blocks;
@@ -128,6 +129,10 @@ struct Request {
     // 26% to a census. Ask for them to work on the eddies' cells (journal/census-labels.md).
     app.add_option("--labels", labels, "a .nc or .zarr file with the id of each cell's eddy");
     app.add_option("--map", map, "a PNG of the last eddies and their tracks; blue is cyclonic");
+    app.add_option(
+           "--select", select,
+           "only these ranges of coordinates, as in time=2019-02:2019-06,depth=0:200,y=-50:-30")
+        ->allow_extra_args(false);
     app.add_option("--synthetic", synthetic, "T,Z,Y,X: a made-up ocean in place of files");
     app.add_option("--blocks", blocks, "T,Z,Y,X: how many along each axis; chosen if left out");
     app.add_option("--window", layout.window_snapshots, "snapshots at a time; chosen if left out")
@@ -150,6 +155,7 @@ struct Request {
     require(!synthetic || !(input.describes_grid() || input.leading || input.units),
             "--ssh, --x, --stagger, --components, --mask, --leading and --units are for files, not "
             "for --synthetic");
+    require(!synthetic || select.empty(), "--select is for files; write them with blockwork synth");
     require(!map || map->ends_with(".png"), "the name of the --map must end in .png");
     for (const std::string& name : input.measure) {
       require(std::ranges::count(input.measure, name) == 1,
@@ -174,8 +180,13 @@ struct Request {
     return all;
   }
 
+  bw::Selection selection() const {
+    return select.empty() ? bw::Selection()
+                          : bw::Selection::parse(fmt::format("{}", fmt::join(select, ",")));
+  }
+
   Input open(Headers headers) const {
-    if (!synthetic) return open_input(files, input, headers);
+    if (!synthetic) return open_input(files, input, headers, selection());
     Input made{make_synthetic(parse_shape(*synthetic, "--synthetic"), seed), input.zero_is_land};
     made.source->measured = measured_velocities(input.measure);
     return made;

@@ -94,6 +94,9 @@ void set_curvilinear_axes(const CoordinatePair& pair, Stagger stagger, const Coo
   axes.y = {std::vector<double>(grid.rows()), pair.y.written_units(), y_metres};
   std::iota(axes.x.values.begin(), axes.x.values.end(), 0);
   std::iota(axes.y.values.begin(), axes.y.values.end(), 0);
+  axes.middle_row.resize(2 * points.columns);
+  points.read({{points.rows / 2, 0}, {points.rows / 2 + 1, points.columns}}, axes.middle_row.data(),
+              &axes.middle_row[points.columns]);
 }
 
 bool closes_along_columns(const Coordinates2D& points) {

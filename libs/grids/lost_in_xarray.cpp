@@ -17,17 +17,13 @@ constexpr std::int64_t min_telling_cells = 8;
 // from about `row` on, or else the middle ones.
 class Plane {
  public:
-  explicit Plane(const FileVariable& field, std::optional<std::int64_t> row = {})
-      : columns(field.columns()) {
+  explicit Plane(const Variable& all, std::optional<std::int64_t> row = {})
+      : columns(all.shape()[ModelAxes::x_axis]) {
     constexpr std::int64_t max_cells = 1 << 20;
-    rows = std::clamp<std::int64_t>(max_cells / columns, 1, field.rows());
-    const Variable all = field.values();
-    Box box = all.box();
-    for (int axis = 0; axis < field.rank() - 2; ++axis) box.upper[axis] = 1;
-    first_row = row ? std::min(*row, field.rows() - rows) : (field.rows() - rows) / 2;
-    box.lower[field.rank() - 2] = first_row;
-    box.upper[field.rank() - 2] = box.lower[field.rank() - 2] + rows;
-    cells_ = all.sample<double>(box);
+    const std::int64_t all_rows = all.shape()[ModelAxes::y_axis];
+    rows = std::clamp<std::int64_t>(max_cells / columns, 1, all_rows);
+    first_row = row ? std::min(*row, all_rows - rows) : (all_rows - rows) / 2;
+    cells_ = all.sample<double>({{0, 0, first_row, 0}, {1, 1, first_row + rows, columns}});
     values_ = cells_.values();
   }
 
@@ -179,8 +175,8 @@ void check_stagger_not_lost(const FileVariable& u, const FileVariable& v,
         u.name(), v.name(), trace));
   };
   if (model.is_along_grid() && is_merged_nemo(u, v, cells)) refuse("NEMO's names");
-  const Plane us(u);
-  const Plane vs(v);
+  const Plane us(model.fields[0].values);
+  const Plane vs(model.fields[1].values);
   if (has_land_of_faces(us, vs, 1) || has_land_of_faces(us, vs, -1)) {
     refuse("their coasts lie on different faces");
   }
@@ -196,10 +192,10 @@ bool may_have_lost_land(const FileVariable& field) {
   return is_changed(field) || is_from_xarray(field) || marks_nothing;
 }
 
-void check_land_not_lost(const FileVariable& field, const CoordinatePair& cells,
-                         const ModelGrid& model) {
+void check_land_not_lost(const FileVariable& field, const Variable& values,
+                         const CoordinatePair& cells, const ModelGrid& model) {
   if (!may_have_lost_land(field)) return;
-  const Plane plane(field);
+  const Plane plane(values);
   // xarray gives a `_FillValue` to a field that had none, and NetCDF's default then no longer
   // applies.
   constexpr double default_fill = 9.969209968386869e36;
@@ -212,9 +208,10 @@ void check_land_not_lost(const FileVariable& field, const CoordinatePair& cells,
   const bool is_roms = cells.x.name().ends_with("_rho");
   check_no_patch(field, plane, model, is_roms || is_changed(field));
   // The workers look at every cell, but only for the extremes, and the land of ROMS is in between.
-  if (!is_roms || plane.rows == field.rows()) return;
-  for (std::int64_t row = 0; row < field.rows(); row += plane.rows)
-    check_no_patch(field, Plane(field, row), model, /*has_any_value=*/true);
+  const std::int64_t rows = values.shape()[ModelAxes::y_axis];
+  if (!is_roms || plane.rows == rows) return;
+  for (std::int64_t row = 0; row < rows; row += plane.rows)
+    check_no_patch(field, Plane(values, row), model, /*has_any_value=*/true);
 }
 
 }  // namespace bw::grids

@@ -17,7 +17,8 @@ void check_stagger_not_lost(const FileVariable& u, const FileVariable& v,
 bool may_have_lost_land(const FileVariable& field);
 
 // xarray does not mask the land of packed ROMS output, and arithmetic then makes it a value.
-void check_land_not_lost(const FileVariable& field, const CoordinatePair& cells,
-                         const ModelGrid& model);
+// `values` are the field's in the model.
+void check_land_not_lost(const FileVariable& field, const Variable& values,
+                         const CoordinatePair& cells, const ModelGrid& model);
 
 }  // namespace bw::grids

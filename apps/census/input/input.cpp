@@ -1,5 +1,7 @@
 #include "census/input/input.hpp"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <blockwork/detail/long_record.hpp>
 
@@ -12,6 +14,10 @@ Input input_of(const bw::Dataset& dataset, ModelGrid model, const bw::ModelOptio
   Input input{.zero_is_land = model.is_plain && options.zero_is_land,
               .announcements = {model.summary}};
   std::ranges::copy(model.warnings, std::back_inserter(input.announcements));
+  for (const ModelField& field : model.fields)
+    input.velocities += fmt::format("{}*{:g} ", field.name, field.scale);
+  input.velocities += fmt::format("stagger {} components {}", static_cast<int>(model.stagger),
+                                  static_cast<int>(model.components));
   // A made-up ocean has no real dates, and so gives the same catalog as --synthetic.
   for (const bw::DataFile& file : dataset.files_with(model.fields[0].name)) {
     const auto source = file.attributes().find("source");
@@ -36,9 +42,9 @@ bool is_refused_anyway(const bw::Dataset& dataset, const bw::ModelOptions& optio
 }
 
 // Nothing if only the headers of all files can tell.
-std::optional<ModelGrid> presume_model(const bw::Dataset& dataset,
-                                       const bw::ModelOptions& options) try {
-  ModelGrid model = bw::find_model_grid(dataset, options);
+std::optional<ModelGrid> presume_model(const bw::Dataset& dataset, const bw::ModelOptions& options,
+                                       const bw::Selection& selection) try {
+  ModelGrid model = bw::find_model_grid(dataset, options, selection);
   const auto will_be_verified = [&](const bw::DataFile& file) {
     return !bw::detail::is_presumed(file) || file.find(model.fields.front().name) != nullptr ||
            file.find(model.fields.back().name) != nullptr;
@@ -53,14 +59,14 @@ std::optional<ModelGrid> presume_model(const bw::Dataset& dataset,
 }  // namespace
 
 Input open_input(const std::vector<std::string>& paths, const bw::ModelOptions& options,
-                 Headers headers) {
+                 Headers headers, const bw::Selection& selection) {
   if (headers == Headers::few) {
     const bw::Dataset record = bw::detail::open_long_record(paths, options.outside_valid_range());
-    if (std::optional<ModelGrid> model = presume_model(record, options))
+    if (std::optional<ModelGrid> model = presume_model(record, options, selection))
       return input_of(record, std::move(*model), options);
   }
   const bw::Dataset dataset(paths, options.outside_valid_range());
-  return input_of(dataset, bw::find_model_grid(dataset, options), options);
+  return input_of(dataset, bw::find_model_grid(dataset, options, selection), options);
 }
 
 }  // namespace census

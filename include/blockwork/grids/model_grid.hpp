@@ -12,6 +12,7 @@
 // The messages of refusals name each option as the census's command does, such as --stagger.
 
 #include <blockwork/grids/curvilinear.hpp>
+#include <blockwork/grids/selection.hpp>
 #include <blockwork/grids/staggering.hpp>
 #include <blockwork/io/dataset.hpp>
 #include <numbers>
@@ -79,6 +80,8 @@ struct Coordinate1D {
   // the seam begins in the middle of it. A hole gets one cell of land, whose place is `in_hole`.
   std::vector<std::int64_t> places{};
   static constexpr std::int64_t in_hole = -1;
+  // How many cells of the files a Selection has cut off before the first of the variables.
+  std::int64_t cut_off = 0;
 
   // Of any index, such as that of a face beyond the last cell.
   std::int64_t place_of(std::int64_t cell) const {
@@ -113,6 +116,7 @@ struct ModelAxes {
   std::optional<double> least_longitude;
   // With 2-D coordinates, the values of `x` and `y` above only count the columns and rows.
   std::optional<CurvilinearGrid> curvilinear;
+  std::vector<double> middle_row{};  // its x and then its y, which tell one such grid from another
 
   Coords shape() const;
   bool periodic() const { return curvilinear ? curvilinear->periodic() : x_is_closed; }  // in x
@@ -168,7 +172,9 @@ struct ModelGrid {
 };
 
 // Reads headers and a sample of the coordinates, and no velocities. Call it before the job runs.
-// Throws BadInput, with the file, the reason and the remedy.
-ModelGrid find_model_grid(const Dataset& dataset, const ModelOptions& options = {});
+// With a selection, it is the grid of files that were cut to that. Throws BadInput, with the file,
+// the reason and the remedy.
+ModelGrid find_model_grid(const Dataset& dataset, const ModelOptions& options = {},
+                          const Selection& selection = {});
 
 }  // namespace bw
