@@ -213,6 +213,10 @@ void bind_datasets(nb::module_& module) {
   bind_variable(module);
   bind_dataset(module);
   module.def("grid_like", grid_like).def("describe_timeout", bw::describe_timeout);
+  module.def("resources", [](const bw::RunOptions& options) {
+    const bw::Resources resources = options.resources();
+    return nb::make_tuple(resources.machines, resources.workers, resources.memory_bytes);
+  });
   module.def("affordable_block_cells", [](const bw::RunOptions& options) {
     return bw::affordable_block_cells(options.resources());
   });

@@ -92,6 +92,36 @@ void write_field(Job& job, const Field& field, Callback arrays_of) {
   });
 }
 
+// What Job::write_field asks of a field whose chunks come from an iterable. Each item has the
+// number of a variable, that of a chunk, the type and the bytes. They are copies, so few are held
+// at once.
+struct ChunkedField : bw::FieldOutput {
+  static const nb::object& cells_of(const nb::object& chunks) { return chunks; }
+  void send(const nb::object& chunks, const bw::Block& block, bw::Outbox<bw::Bytes>* outbox,
+            const bw::EmitPiece& emit) const {
+    constexpr std::size_t max_held_bytes = 4 << 20;
+    Parts parts;
+    std::vector<bw::WholeChunk> whole;
+    std::size_t held_bytes = 0;
+    for (const nb::handle chunk : chunks) {
+      whole.push_back({nb::cast<std::uint32_t>(chunk[0]), nb::cast<std::int64_t>(chunk[1]),
+                       element_type(nb::cast<Dtype>(chunk[2])),
+                       parts.emplace_back(chunk[3]).data()});
+      if ((held_bytes += parts.back().size()) < max_held_bytes) continue;
+      FieldOutput::send(std::exchange(whole, {}), block, outbox, emit);
+      parts.clear();
+      held_bytes = 0;
+    }
+    FieldOutput::send(whole, block, outbox, emit);
+  }
+};
+
+void write_chunks(Job& job, const Field& field, Callback chunks_of) {
+  job.write_field(ChunkedField{field}, [chunks_of](State& state, const bw::Block& block) {
+    return call_for(block, chunks_of, state.object());
+  });
+}
+
 void bind_table(nb::module_& module) {
   nb::class_<Table>(module, "Table")
       .def("__init__",
@@ -115,6 +145,12 @@ void bind_field(nb::module_& module) {
              new (self) Field(path, decomposition, dimensions, converted(attributes));
            })
       .def("keep_axes_whole", &Field::keep_axes_whole)
+      .def("dimension", &Field::dimension)
+      .def("shaped_variable",
+           [](Field& field, const std::string& name, const Names& dimensions,
+              const std::vector<std::int64_t>& chunk, const Attributes& attributes) {
+             field.shaped_variable(name, dimensions, chunk, converted(attributes));
+           })
       .def("along_loop", &Field::along_loop)
       .def("is_published",
            [](const Field& field) {
@@ -190,6 +226,7 @@ void bind_outputs(nb::module_& module, nb::class_<Job>& job_class) {
     });
   });
   job_class.def("write_field", write_field)
+      .def("write_chunks", write_chunks)
       .def("write_table", [](Job& job, const Table& table, Callback rows_of) {
         job.write_table(table, [rows_of](State& state, const bw::Block& block) {
           return call_for(block, rows_of, state.object());

@@ -35,12 +35,22 @@ struct FieldCells {
   std::span<const CellRun> runs{};
 };
 
+// A whole chunk of a variable that has a shape of its own, in C order. One that reaches past the
+// variable's end has values there too.
+struct WholeChunk {
+  std::uint32_t variable = 0;  // in the order in which they were added
+  std::int64_t number = 0;     // in the C order of the chunks
+  ElementType type;
+  const void* values = nullptr;
+};
+
 // For Job::write_field. Copies refer to the same file. Declare everything before the job runs: a
 // mistake in a declaration throws BadInput.
 class FieldOutput {
  public:
   // The format follows from the end of `path`: .nc or .zarr. `dimensions` names each axis of the
-  // grid. An empty name leaves out an axis of length 1.
+  // grid. An empty name leaves out an axis of length 1. With no names at all, the variables do not
+  // lie on the grid: see shaped_variable().
   FieldOutput(const std::string& path, const Decomposition& decomposition,
               std::vector<std::string> dimensions, Attributes attributes = {});
 
@@ -62,6 +72,12 @@ class FieldOutput {
   }
   // Without a type, it takes that of the cells that the blocks give, on which they must agree.
   void variable(const std::string& name, std::optional<ElementType> type, Attributes attributes);
+
+  // For a result whose dimensions are not the grid's, such as a spectrum at each place. The blocks
+  // give such a variable as WholeChunks, and together each chunk exactly once.
+  void dimension(const std::string& name, std::int64_t length);
+  void shaped_variable(const std::string& name, std::vector<std::string> dimensions,
+                       std::vector<std::int64_t> chunk, Attributes attributes);
 
   // Adds a coordinate along some of the dimensions, or none, with its values in C order. Unless it
   // is named after its dimension, it is listed in the `coordinates` attribute of each variable that
@@ -88,6 +104,8 @@ class FieldOutput {
   std::optional<Links> links() const;  // nothing if no chunk is shared
   // `outbox` is null if there are no links. `cells` has an entry for each variable.
   void send(std::span<const FieldCells> cells, const Block& block, Outbox<Bytes>* outbox,
+            const EmitPiece& emit) const;
+  void send(std::span<const WholeChunk> chunks, const Block& block, Outbox<Bytes>* outbox,
             const EmitPiece& emit) const;
   void receive(Inbox<Bytes>& inbox, const EmitPiece& emit) const;
 

@@ -197,6 +197,16 @@ void FieldOutput::variable(const std::string& name, std::optional<ElementType> t
   file_->add_variable({name, type, std::move(attributes)});
 }
 
+void FieldOutput::dimension(const std::string& name, std::int64_t length) {
+  file_->add_dimension(name, length);
+}
+
+void FieldOutput::shaped_variable(const std::string& name, std::vector<std::string> dimensions,
+                                  std::vector<std::int64_t> chunk, Attributes attributes) {
+  file_->add_variable(
+      {name, std::nullopt, std::move(attributes), std::move(dimensions), std::move(chunk)});
+}
+
 void FieldOutput::coordinate(const std::string& name, std::vector<std::string> dimensions,
                              ElementType type, Bytes values, Attributes attributes) {
   file_->add_coordinate(
@@ -212,10 +222,13 @@ void FieldOutput::deferred_coordinate(const std::string& name, std::vector<std::
 
 std::shared_ptr<Output> FieldOutput::output() const { return file_; }
 
-std::optional<Links> FieldOutput::links() const { return file_->chunks().links(); }
+std::optional<Links> FieldOutput::links() const {
+  return file_->is_on_grid() ? file_->chunks().links() : std::nullopt;
+}
 
 void FieldOutput::send(std::span<const FieldCells> cells, const Block& block, Outbox<Bytes>* outbox,
                        const EmitPiece& emit) const {
+  BW_REQUIRE(file_->is_on_grid());
   const Box bounds = block.bounds();
   io::check_cells(*file_, cells, bounds);
   const io::ChunkGrid& chunks = file_->chunks();
@@ -246,6 +259,20 @@ void FieldOutput::send(std::span<const FieldCells> cells, const Block& block, Ou
   for (std::uint32_t variable = 0; variable < cells.size(); ++variable) {
     if (cells[variable].background == nullptr) continue;
     io::send_sparse(variable, cells[variable], bounds, chunks, outbox, emitter);
+  }
+  emitter.flush();
+}
+
+void FieldOutput::send(std::span<const WholeChunk> chunks, const Block&, Outbox<Bytes>*,
+                       const EmitPiece& emit) const {
+  BW_REQUIRE(!file_->is_on_grid());
+  io::ChunkEmitter emitter(*file_, 0, emit);
+  for (const WholeChunk& chunk : chunks) {
+    const io::FieldFile::Variable& variable = file_->variables().at(chunk.variable);
+    io::check_type(file_->destination(), variable.name, chunk.type);
+    emitter.add(chunk.variable, {chunk.type, {}}, chunk.number,
+                {static_cast<const std::byte*>(chunk.values),
+                 static_cast<std::size_t>(io::product(variable.chunk)) * chunk.type.bytes});
   }
   emitter.flush();
 }

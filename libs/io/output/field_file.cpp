@@ -4,6 +4,8 @@
 
 #include <blockwork/errors.hpp>
 
+#include "base/arithmetic.hpp"
+
 namespace bw::io {
 namespace {
 
@@ -26,6 +28,7 @@ FieldFile::FieldFile(const std::string& path, const Decomposition& decomposition
     refuse("must be NetCDF (.nc) or Zarr (.zarr)");
   }
   check_attributes(destination_, attributes_);
+  if (!is_on_grid()) return;
   if (std::ssize(dimensions_) != cells_.size()) {
     refuse(fmt::format("needs a name for each of the grid's {} axes", cells_.size()));
   }
@@ -33,9 +36,38 @@ FieldFile::FieldFile(const std::string& path, const Decomposition& decomposition
   for (int axis = 0; axis < cells_.size(); ++axis) {
     const std::string& name = dimensions_[axis];
     if (name.empty() && cells_[axis] == 1) continue;
-    check_name(destination_, name);
-    if (std::ranges::count(dimensions_, name) > 1) refuse("has two dimensions named " + name);
+    add_dimension(name, cells_[axis]);
   }
+}
+
+void FieldFile::add_dimension(const std::string& name, std::int64_t length) {
+  check_name(destination_, name);
+  if (length < 1) throw BadInput(fmt::format("{} would have no positions along {}", path(), name));
+  if (!lengths_.emplace(name, length).second) {
+    throw BadInput(fmt::format("the field {} has two dimensions named {}", path(), name));
+  }
+}
+
+Shape FieldFile::shape_along(const std::vector<std::string>& dimensions,
+                             const std::string& name) const {
+  Shape shape;
+  for (const std::string& dimension : dimensions) {
+    if (!lengths_.contains(dimension)) {
+      throw BadInput(
+          fmt::format("{} lies along '{}', which is no dimension of {}", name, dimension, path()));
+    }
+    shape.push_back(lengths_.at(dimension));
+  }
+  return shape;
+}
+
+Shape FieldFile::chunk_counts(std::size_t variable) const {
+  if (is_on_grid()) return in_file(records_.count, chunks_.counts());
+  const Variable& shaped = variables_.at(variable);
+  Shape counts = shape_along(shaped.dimensions, shaped.name);
+  std::ranges::transform(counts, shaped.chunk, counts.begin(),
+                         [](std::int64_t all, std::int64_t one) { return divide_up(all, one); });
+  return counts;
 }
 
 void FieldFile::check_new_name(const std::string& name) const {
@@ -51,6 +83,7 @@ void FieldFile::set_records(Records records) {
   if (std::ranges::count(dimensions_, records.dimension) > 0) {
     throw BadInput(fmt::format("{} already has a dimension named {}", path(), records.dimension));
   }
+  add_dimension(records.dimension, records.count);
   records_ = std::move(records);
 }
 
@@ -77,7 +110,19 @@ std::int64_t FieldFile::record_of(const Block& block) const {
 void FieldFile::add_variable(Variable variable) {
   check_new_name(variable.name);
   check_attributes(destination_, variable.attributes);
-  if (in_file(0, cells_).size() > 1 && std::ranges::count(dimensions_, variable.name) > 0) {
+  if (is_on_grid() != variable.chunk.empty() ||
+      shape_along(variable.dimensions, variable.name).size() != variable.chunk.size()) {
+    throw BadInput(
+        fmt::format("{} needs dimensions and a chunk of its own if, and only if, {} "
+                    "was made without dimensions",
+                    variable.name, path()));
+  }
+  if (!is_on_grid() &&
+      (std::ranges::min(variable.chunk) < 1 || product(variable.chunk) > largest_chunk_cells)) {
+    throw BadInput(
+        fmt::format("a chunk of {} may have from 1 to {} cells", path(), largest_chunk_cells));
+  }
+  if (std::ranges::count(dimensions_, variable.name) > 0 && in_file(0, cells_).size() > 1) {
     throw BadInput(fmt::format("{} is a dimension of {}: give the variable another name",
                                variable.name, path()));
   }
@@ -89,18 +134,7 @@ void FieldFile::add_coordinate(ArrayDescription coordinate, std::function<Bytes(
   check_new_name(coordinate.name);
   check_attributes(destination_, coordinate.attributes);
   check_type(destination_, coordinate.name, coordinate.type);
-  for (const std::string& name : coordinate.dimensions) {
-    if (!name.empty() && name == records_.dimension) {
-      coordinate.shape.push_back(records_.count);
-      continue;
-    }
-    const auto axis = std::ranges::find(dimensions_, name);
-    if (axis == dimensions_.end() || name.empty()) {
-      throw BadInput(fmt::format("the coordinate {} lies along '{}', which is no dimension of {}",
-                                 coordinate.name, name, path()));
-    }
-    coordinate.shape.push_back(cells_[static_cast<int>(axis - dimensions_.begin())]);
-  }
+  coordinate.shape = shape_along(coordinate.dimensions, "the coordinate " + coordinate.name);
   if (!values_of) check_size(coordinate);
   coordinates_.push_back(std::move(coordinate));
   deferred_values_.push_back(std::move(values_of));
@@ -124,8 +158,8 @@ Bytes FieldFile::description() const {
                                    without_remarks(one.attributes), hash_of(one.values)));
   }
   std::ranges::sort(coordinates, {}, &Bytes::text);  // xarray lists them in no fixed order
-  return to_bytes(destination_.format(), cells_, chunks_.chunk_shape(), dimensions_, records_,
-                  without_remarks(attributes_), variables, coordinates);
+  return to_bytes(destination_.format(), cells_, chunks_.chunk_shape(), dimensions_, lengths_,
+                  records_, without_remarks(attributes_), variables, coordinates);
 }
 
 void FieldFile::check_for(const Provenance& provenance) {
@@ -156,6 +190,12 @@ DatasetDescription FieldFile::describe(std::span<const CellLayout> layouts) cons
   DatasetDescription dataset{attributes_, {}};
   for (std::size_t i = 0; i < variables_.size(); ++i) {
     Attributes attributes = variables_[i].attributes;
+    if (const Variable& shaped = variables_[i]; !is_on_grid()) {
+      dataset.arrays.push_back({shaped.name, shaped.dimensions,
+                                shape_along(shaped.dimensions, shaped.name), layouts[i].type,
+                                std::move(attributes), shaped.chunk});
+      continue;
+    }
     if (!auxiliary.empty()) {
       attributes.try_emplace("coordinates",
                              text_attribute(fmt::format("{}", fmt::join(auxiliary, " "))));

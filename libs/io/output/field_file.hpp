@@ -4,6 +4,8 @@
 // as the format stores them, so all that is left for the writer is to put them in their places.
 
 #include <blockwork/io/field.hpp>
+#include <map>
+#include <numeric>
 
 #include "io/output/array_writer.hpp"
 #include "io/output/chunk_grid.hpp"
@@ -28,12 +30,18 @@ struct FieldChunk {
 };
 using FieldChunks = std::vector<FieldChunk>;  // the header of a piece, which has a part for each
 
+inline std::int64_t product(const Shape& shape) {
+  return std::accumulate(shape.begin(), shape.end(), std::int64_t{1}, std::multiplies());
+}
+
 class FieldFile final : public StagedOutput<Output> {
  public:
   struct Variable {
     std::string name;
     std::optional<ElementType> type;
     Attributes attributes;
+    std::vector<std::string> dimensions{};  // these two only if it does not lie on the grid
+    Shape chunk{};
   };
 
   // The dimension that FieldOutput::along_loop adds. Without it there is one record, and no name.
@@ -49,6 +57,7 @@ class FieldFile final : public StagedOutput<Output> {
   void set_records(Records records);
   void set_chunk_cells(std::int64_t max_cells);
   void keep_axes_whole();
+  void add_dimension(const std::string& name, std::int64_t length);
   void add_variable(Variable variable);
   // Fills in its shape. Its values are made by `values_of`, if that is given, when they are needed.
   void add_coordinate(ArrayDescription coordinate, std::function<Bytes()> values_of = {});
@@ -57,6 +66,9 @@ class FieldFile final : public StagedOutput<Output> {
   void check_for(const Provenance& provenance) override;
   std::unique_ptr<OutputWriter> open(const std::string& attempt) override;
 
+  bool is_on_grid() const { return !dimensions_.empty(); }
+  // How many chunks a variable has in the file, along each of its dimensions there.
+  Shape chunk_counts(std::size_t variable) const;
   const ChunkGrid& chunks() const { return chunks_; }
   const std::vector<Variable>& variables() const { return variables_; }
 
@@ -69,11 +81,13 @@ class FieldFile final : public StagedOutput<Output> {
 
  private:
   void check_new_name(const std::string& name) const;
+  Shape shape_along(const std::vector<std::string>& dimensions, const std::string& name) const;
   void check_size(const ArrayDescription& coordinate) const;
 
   Coords cells_;
   ChunkGrid chunks_;
-  std::vector<std::string> dimensions_;  // for each axis; empty for one that is left out
+  std::vector<std::string> dimensions_;          // for each axis; empty for one that is left out
+  std::map<std::string, std::int64_t> lengths_;  // of all dimensions, by name
   Records records_;
   Attributes attributes_;
   std::vector<Variable> variables_;

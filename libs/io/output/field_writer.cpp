@@ -13,11 +13,11 @@ namespace {
 class FieldWriter final : public DraftWriter {
  public:
   FieldWriter(FieldFile& file, std::string attempt)
-      : file_(file),
-        attempt_(std::move(attempt)),
-        layouts_(file.variables().size()),
-        is_written_(file.variables().size(),
-                    std::vector<bool>(file.records().count * file.chunks().chunk_count())) {}
+      : file_(file), attempt_(std::move(attempt)), layouts_(file.variables().size()) {
+    for (std::size_t variable = 0; variable < layouts_.size(); ++variable) {
+      is_written_.emplace_back(product(file.chunk_counts(variable)));
+    }
+  }
 
   void write(const Bytes& bytes) override {
     Piece piece = open_piece(bytes);
@@ -40,7 +40,7 @@ class FieldWriter final : public DraftWriter {
     for (std::size_t variable = 0; variable < is_written_.size(); ++variable) {
       const auto missing = std::ranges::find(is_written_[variable], false);
       if (missing == is_written_[variable].end()) continue;
-      fail(variable, (missing - is_written_[variable].begin()) % file_.chunks().chunk_count(),
+      fail(variable, missing - is_written_[variable].begin(),
            "were never written: write_field must be reached once in every window or iteration");
     }
     pool_.wait_for_all();
@@ -48,15 +48,28 @@ class FieldWriter final : public DraftWriter {
   }
 
  private:
+  std::int64_t index_of(const FieldChunk& chunk) const {
+    return chunk.record * file_.chunks().chunk_count() + chunk.number;
+  }
+
+  Shape position_of(std::size_t variable, std::int64_t index) const {
+    Shape position = file_.chunk_counts(variable);
+    for (auto count = position.rbegin(); count != position.rend(); ++count) {
+      const std::int64_t along = std::exchange(*count, index % *count);
+      index /= along;
+    }
+    return position;
+  }
+
   void note(const FieldChunk& chunk) {
+    const std::int64_t index = index_of(chunk);
     std::optional<CellLayout>& layout = layouts_.at(chunk.variable);
     if (!layout) layout = chunk.layout;
     if (layout != chunk.layout) {
-      fail(chunk.variable, chunk.number, "have another type or other axes than the first block's");
+      fail(chunk.variable, index, "have another type or other axes than the first block's");
     }
-    const std::int64_t index = chunk.record * file_.chunks().chunk_count() + chunk.number;
     if (is_written_[chunk.variable].at(index)) {
-      fail(chunk.variable, chunk.number,
+      fail(chunk.variable, index,
            "were written twice: in a loop, the field needs a dimension for it (along_loop)");
     }
     is_written_[chunk.variable][index] = true;
@@ -74,14 +87,21 @@ class FieldWriter final : public DraftWriter {
   }
 
   void place(const FieldChunk& chunk, const Part& encoded) const {
-    const Shape position = file_.in_file(chunk.record, file_.chunks().position(chunk.number));
-    arrays_->write_chunk(chunk.variable, position, encoded);
+    arrays_->write_chunk(chunk.variable, position_of(chunk.variable, index_of(chunk)), encoded);
   }
 
-  [[noreturn]] void fail(std::size_t variable, std::int64_t chunk, std::string_view what) const {
-    file_.destination().fail(
-        fmt::format("the cells of {} from ({}) on {}", file_.variables()[variable].name,
-                    fmt::join(file_.chunks().bounds(chunk).lower, ", "), what));
+  [[noreturn]] void fail(std::size_t variable, std::int64_t index, std::string_view what) const {
+    Shape first = position_of(variable, index);
+    if (file_.is_on_grid()) {
+      const Box bounds = file_.chunks().bounds(index % file_.chunks().chunk_count());
+      first.assign(bounds.lower.begin(), bounds.lower.end());
+    } else {
+      std::ranges::transform(first, file_.variables()[variable].chunk, first.begin(),
+                             std::multiplies());
+    }
+    file_.destination().fail(fmt::format("the cells of {} from ({}) on {}",
+                                         file_.variables()[variable].name, fmt::join(first, ", "),
+                                         what));
   }
 
   FieldFile& file_;

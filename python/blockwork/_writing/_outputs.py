@@ -240,12 +240,12 @@ def cells_for_engine(array: np.ndarray, has_ghosts: bool) -> tuple:
 
 
 def write_from_memory(array: Any, file: Any, path: str | os.PathLike) -> None:
-    """Has xarray write a small DataArray to the engine's WholeFile for `path`."""
+    """Has xarray write a small DataArray or Dataset to the engine's WholeFile for `path`."""
     array = array.reset_index([name for name, coordinate in array.coords.items() if _is_stacked(name, coordinate)])
     array = array.assign_coords({name: _storable(coordinate) for name, coordinate in array.coords.items()})
-    if array.dtype == np.float16:  # which NetCDF lacks
-        array = array.astype(np.float32)
-    dataset = array.to_dataset().assign_attrs(file.attributes())
+    dataset = array if hasattr(array, "data_vars") else array.to_dataset()
+    halves = {name: one.astype(np.float32) for name, one in dataset.items() if one.dtype == np.float16}
+    dataset = dataset.drop_encoding().assign(halves).assign_attrs(file.attributes())  # NetCDF lacks float16
     # Whatever Zarr's own settings say. In a bucket, the key of a chunk that is left out may have a tombstone.
     to_zarr = functools.partial(dataset.to_zarr, zarr_format=3, write_empty_chunks=True)
     with warnings.catch_warnings(action="ignore"):  # that Zarr 3 has not yet specified all that xarray writes
