@@ -11,6 +11,8 @@ from ._engine import Links
 from ._errors import BadInput, JobFailed
 from ._plans._grid import Grid, Windows
 from ._plans._job import Job
+from ._calls._apply import apply
+from ._calls._compute import compute
 from ._calls._label import label
 from ._reading._model_grids import CurvilinearGrid, ModelGrid, faces_to_cells
 from ._launching._options import arguments
@@ -26,5 +28,6 @@ __all__ = [
     "RoutedOutbox", "Result", "Table", "Windows", "arguments", "census",
     "CurvilinearGrid", "ModelGrid", "faces_to_cells",
     "Dataset", "Variable", "open",
+    "apply", "compute",
     "advect", "histogram", "label", "map_overlap", "persistence", "quantile", "reduce", "top",
 ]

@@ -477,7 +477,7 @@ def test_a_long_periodic_dimension_is_not_made_longer_for_a_trial(tmp_path):
 
     bw.map_overlap(total, xr.DataArray(np.ones(3600), dims="lon"), depth=0, periodic="lon", blocks={"lon": 1},
                    output="out.nc", processes=1)
-    assert [path.stem for path in tmp_path.glob("*.length")] == ["3600"]
+    assert sorted(path.stem for path in tmp_path.glob("*.length")) == ["2", "3600"], "the block, and its rim"
 
 
 def test_latitudes_may_be_a_level_of_a_stacked_index():

@@ -54,7 +54,8 @@ def test_a_stencil_on_random_fields_and_seams(tmp_path, seed):
 
 
 @pytest.fixture
-def overlap(tmp_path):
+def overlap(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
     return functools.partial(bw.map_overlap, output=tmp_path / "out.nc", processes=2, dir=tmp_path / "job")
 
 
@@ -127,7 +128,9 @@ def test_windows_through_a_death_and_65536_blocks(tmp_path, capfd, blocks, optio
     (abs, dict(depth={"y": 1}), "`depth` names 'y'"),
     (abs, dict(depth={"time": -1}), "depth along time must be a whole number, 0 or more"),
     (abs, dict(depth=(1, 1)), "depth along .* must be a whole number"),
-    (abs, dict(fill="reflect"), "`fill` must be a number"),
+    (abs, dict(fill="nearest"), "`fill` must be a number"),
+    (abs, dict(tolerance=-1), "`tolerance` must be a number"),
+    (abs, dict(dtype="text"), "`dtype` must be a type"),
     (abs, dict(output=None), "`output` must be a path"),
 ])
 def test_a_mistake_is_refused_and_leaves_no_output(tmp_path, func, arguments, message):
@@ -145,3 +148,42 @@ def test_large_blocks_give_chunks_that_are_whole_time_series(tmp_path, name):
     assert series.encoding["preferred_chunks"]["time"] == 1500
     assert (series - field).chunks, "arithmetic on a result must not load it"
     np.testing.assert_array_equal(series, field)
+
+
+@pytest.mark.parametrize("blocks", [None, {"y": 5, "x": 3}, {"x": 2}])
+@pytest.mark.parametrize("depths", [[1, 2], [12, 0]])
+def test_a_halo_may_mirror_the_edges(overlap, blocks, depths):
+    field = xr.DataArray(np.random.default_rng(0).integers(99, size=(5, 14)), dims=("y", "x"))
+    for periodic, mode in ((), "symmetric"), ("x", "wrap"):
+        padded = np.pad(np.pad(field, [depths[:1] * 2, (0, 0)], "symmetric"), [(0, 0), depths[1:] * 2], mode)
+        found = overlap(stencil(depths), field, depth=dict(zip("yx", depths)), fill="reflect", periodic=periodic,
+                        blocks=blocks, dir=None)
+        np.testing.assert_array_equal(found, stencil(depths)(padded)[depths[0]:, depths[1]:][:5, :14])
+
+
+def test_a_tolerance_allows_the_tail_of_a_gaussian_and_no_more(overlap):
+    field = xr.DataArray(np.random.default_rng(0).normal(size=(60, 60)), dims=("y", "x"))
+    smooth, options = functools.partial(ndimage.gaussian_filter, sigma=3), dict(blocks={"y": 3, "x": 2}, fill="reflect")
+    with pytest.raises(bw.BadInput, match="`tolerance`"):
+        overlap(smooth, field, depth=4, tolerance=1e-2, dir=None, **options)
+    np.testing.assert_allclose(overlap(smooth, field, depth=9, tolerance=1e-2, **options), smooth(field), atol=1e-2)
+
+
+def test_doubles_are_rounded_to_the_declared_type(overlap):
+    field = xr.DataArray(np.arange(9, dtype="f4"), dims="x")
+    found = overlap(lambda cells: cells / np.float64(7), field, depth=0, dtype="f4")
+    np.testing.assert_array_equal(found.values, (np.arange(9) / 7).astype("f4"), strict=True)
+    with pytest.raises(bw.BadInput, match="a wider `dtype`"):
+        overlap(lambda cells: cells * np.float64(1e300), field, depth=0, dtype="f4", dir=None)
+
+
+@pytest.mark.parametrize("blocks", [{"time": 4, "y": 2, "x": 2}, {"time": 64}])
+def test_the_check_of_every_block_costs_a_small_share_of_its_cells(overlap, tmp_path, blocks):
+    def counted(cells):
+        with open(tmp_path / "cells", "a") as log:
+            print(cells.size, file=log)
+        return cells + np.roll(cells, (1, 1), (1, 2))
+
+    field = xr.DataArray(np.random.default_rng(0).integers(0, 99, (64, 600, 600), "u1"), dims=("time", "y", "x"))
+    overlap(counted, field, depth={"time": 0, "y": 1, "x": 1}, periodic="x", fill=0, blocks=blocks, processes=1)
+    assert np.loadtxt(tmp_path / "cells").sum() < 1.25 * field.size

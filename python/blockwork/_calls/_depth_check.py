@@ -1,22 +1,27 @@
-"""Tests whether the function of `map_overlap` looks further than its `depth`.
+"""Tests whether the function of `map_overlap` or `apply` looks further than its `depth`.
 
 A smaller or larger block with its own halo is as good a block as any, so the function must give it the same values.
-Every block tries both. Only the whole field could prove that none would differ.
+Every block tries its rims (see `_rims`), and only if one of those differs, a smaller and a larger block.
+Only the whole field could prove that none would differ.
 """
 
 import contextlib
 import functools
+import inspect
 import math
 import warnings
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
+from typing import Any
 
 import numpy as np
 
-from .._plans import _fields
-from .._plans._grid import Grid
+from .._errors import BadInput
+from ._rims import Box, Rims
 
-Box = list[range]  # the cells along each axis, without the halo
 Read = Callable[[Box], list[np.ndarray]]  # new arrays, with the halo
+Evaluate = Callable[[Box, list[np.ndarray]], Any]  # a result, which later calls leave as it is
+# The numbers that a box's result has in a part of the box. It is compared with a box that differs along some axes.
+ValuesOf = Callable[[Any, Box, Box, Sequence[int]], np.ndarray]
 
 _MAX_ROUNDING = 1e-4  # of the largest value; a running sum in float32 depends that much on where it starts
 _ROUNDING_PER_NUDGE = 30
@@ -34,7 +39,23 @@ _MAX_TURNS = 16
 _MAX_CELLS_OF_A_TURN = 1 << 12  # the function may build a square matrix of that size
 
 
-def _largest(*arrays: np.ndarray) -> float:
+def check_takes(name: str, func: Any, count: int, what: str, keywords: Mapping[str, Any] = {}) -> None:
+    if not callable(func) or count == 0:
+        raise BadInput(f"{name} takes a function, and then one field or more")
+    try:
+        inspect.signature(func).bind(*range(count), **keywords)
+    except ValueError:  # a built-in function
+        pass
+    except TypeError as error:
+        raise BadInput(f"the function of {name} must take {what} for each field, {count} in all: {error}") from None
+
+
+def check_tolerance(tolerance: Any) -> None:
+    if not (isinstance(tolerance, (int, float, np.integer, np.floating)) and tolerance >= 0):
+        raise BadInput(f"`tolerance` must be a number in the units of the result, 0 or more, and not {tolerance!r}")
+
+
+def largest(*arrays: np.ndarray) -> float:
     return max(float(np.abs(array[np.isfinite(array)] * 1.0).max(initial=0)) for array in arrays)
 
 
@@ -43,7 +64,7 @@ def _range_of(result: np.ndarray, nudged: list[np.ndarray]) -> float:
     follows = (nudged[0] != result) | (nudged[1] != result)
     values = result[np.isfinite(result) & follows]
     values = values if values.size else result[np.isfinite(result)]
-    return _largest(values - values[:1])
+    return largest(values - values[:1])
 
 
 def _differences(a: np.ndarray, b: np.ndarray, tolerance: float) -> np.ndarray:
@@ -66,10 +87,10 @@ def _rounding(nudged: list[np.ndarray], arrays: list[np.ndarray], result: np.nda
 
     No share of the values would do: density varies by 1e-4 of itself, and a high-pass filter leaves less than that.
     """
-    change = _largest(*(one - result for one in nudged))
+    change = largest(*(one - result for one in nudged))
     if change == 0:
-        return _MAX_ROUNDING * _largest(result)
-    return min(_ROUNDING_PER_NUDGE * change, _MAX_ROUNDING * _largest(result, *arrays))
+        return _MAX_ROUNDING * largest(result)
+    return min(_ROUNDING_PER_NUDGE * change, _MAX_ROUNDING * largest(result, *arrays))
 
 
 def _scaled(array: np.ndarray, direction: int) -> np.ndarray:
@@ -86,7 +107,7 @@ def _level_of(array: np.ndarray) -> float:
     return np.median(array[abs(array - np.rint(array)) > 0])
 
 
-def _within(part: Box, box: Box, halo: Sequence[int]) -> tuple[slice, ...]:
+def within(part: Box, box: Box, halo: Sequence[int]) -> tuple[slice, ...]:
     """Picks a part out of the array of a box."""
     return tuple(slice(own.start - whole.start + width, own.stop - whole.start + width)
                  for own, whole, width in zip(part, box, halo))
@@ -108,23 +129,29 @@ def _far_from_ends(box: Box, axis: int) -> Box:
 
 
 class DepthCheck:
-    """The checks of one worker."""
+    """The checks of one worker. `named` are the axes whose depth the analyst has stated, and that the result has."""
 
-    def __init__(self, func: Callable, grid: Grid, depths: Sequence[int]) -> None:
-        self._func, self._grid, self._depths = func, grid, depths
+    def __init__(self, evaluate: Evaluate, values_of: ValuesOf, cells: Sequence[int], periodic: Sequence[int],
+                 depths: Sequence[int], named: Sequence[int], tolerance: float) -> None:
+        self._evaluate, self._values_of, self._cells, self._periodic = evaluate, values_of, cells, periodic
+        self._depths, self._named, self._tolerance = depths, named, tolerance
+        self._rims = Rims(cells, periodic, depths, named)
+        self.with_rims = self._rims.around
         self._has_long_reach: dict[int, bool] = {}  # by axis
         self._looks_across_gaps: dict[int, bool] = {}  # by axis
         self._lines_left = _LINES_FOR_EACH_WORKER
         self._uses_whole: set[int] = set()  # the periodic axes along which the function is no stencil
 
-    def axis_with_a_broken_seam(self, read: Read, result: np.ndarray, box: Box) -> int | None:
+    def axis_with_a_broken_seam(self, read: Read, result: Any, box: Box) -> int | None:
         """A periodic axis that the block spans still has two ends. Half a turn moves them, and must change nothing.
 
         If it also changes cells that are far from all ends, the function uses the whole axis, as a running total does.
         """
-        for axis in sorted(set(self._grid._periodic_axes) - self._uses_whole):
-            length = self._grid.cells[axis]
-            if length > len(box[axis]) or not self._disagree(read, box, result, _turned(box, axis)):
+        for axis in sorted(set(self._periodic) - self._uses_whole):
+            length = self._cells[axis]
+            if length > len(box[axis]) or self._rims_agree(read, box, result, axis):
+                continue
+            if not self._disagree(read, box, result, _turned(box, axis)):
                 continue
             if not self._looks_across_the_seam(read, box, axis):
                 continue
@@ -160,7 +187,7 @@ class DepthCheck:
             return arrays
 
         with contextlib.suppress(Exception), warnings.catch_warnings(action="ignore"):
-            result = _fields.unmasked(self._func(*read(box))).copy()
+            result = self._evaluate(box, read(box))
             return self._disagree(read_either, box, result, twin, [*box[:axis], part, *box[axis + 1:]])
         return False
 
@@ -169,7 +196,7 @@ class DepthCheck:
         block, both = ([*box[:axis], range(end), *box[axis + 1:]] for end in (length, 2 * length))
         made_up = self._made_up(both, [array.dtype for array in read([along[:1] for along in box])])
         with contextlib.suppress(Exception), warnings.catch_warnings(action="ignore"):
-            trial = made_up, block, _fields.unmasked(self._func(*made_up(block))).copy(), _turned(block, axis)
+            trial = made_up, block, self._evaluate(block, made_up(block)), _turned(block, axis)
             if self._disagree(*trial, _far_from_ends(block, axis)):
                 return "all"
             if not self._depths[axis] and self._follows(made_up, block, axis, range(1), range(length - 1, length)):
@@ -177,20 +204,41 @@ class DepthCheck:
             return "ends" if self._disagree(*trial) else "none"
         return None
 
-    def axis_with_too_little_depth(self, read: Read, result: np.ndarray, box: Box) -> int | None:
+    def axis_with_too_little_depth(self, read: Read, result: Any, box: Box) -> int | None:
         """`result` is what the function has made of the block `box`."""
-        divided = [axis for axis, cells in enumerate(self._grid.cells) if len(box[axis]) < cells]
-        if not divided:
-            return None
+        divided = [axis for axis in self._named if len(box[axis]) < self._cells[axis]]
+        with_gaps = [axis for axis in divided if self._looks_across_gaps.get(axis, True)
+                     and self._gap_ends_in(read, box, axis) and self._may_cross_gaps(read, box, divided, axis)]
+        suspects = [axis for axis in divided if axis in with_gaps or not self._rims_agree(read, box, result, axis)]
         for resized in _narrowed, self._widened:  # a larger one adds nothing where land lies all around
-            if (other := resized(box, divided)) != box and self._disagree(read, box, result, other):
-                return next((axis for axis in divided[:-1] if self._disagree(read, box, result, resized(box, [axis]))),
-                            divided[-1])
-        for axis in divided:
-            if self._may_cross_gaps(read, box, divided, axis) and self._crosses_a_gap(read, box, divided, axis):
+            if (other := resized(box, suspects)) != box and self._disagree(read, box, result, other):
+                return next((axis for axis in suspects[:-1] if self._disagree(read, box, result, resized(box, [axis]))),
+                            suspects[-1])
+        for axis in with_gaps:
+            if self._crosses_a_gap(read, box, divided, axis):
                 return axis
         lines = self._lines(read, box, divided)
         return next((axis for axis, line in lines if self._reaches_far(read, line, axis, box)), None)
+
+    def _rims_agree(self, read: Read, box: Box, result: Any, axis: int) -> bool:
+        """Not if the function fails on them. It may need all of the other axes, so a strip is only the first try."""
+        def agrees(rim: Box) -> bool:
+            return self._disagree(read, box, result, rim, is_rim=True) is False
+
+        return all(((strip := self._rims.strip_of(rim, box, axis)) != rim and agrees(strip)) or agrees(rim)
+                   for rim in self._rims.along(box, axis))
+
+    def _gap_ends_in(self, read: Read, box: Box, axis: int) -> bool:
+        """Whether its first, middle and last layers have different gaps. Land makes the same ones at all times."""
+        def has_values(cell: int) -> list[np.ndarray]:
+            layer = [*box[:axis], range(cell, cell + 1), *box[axis + 1:]]
+            return [np.isfinite(array[within(layer, layer, self._depths)]) for array in read(layer)]
+
+        along = self._rims.around(box)[axis]
+        first, middle, last = map(has_values, (along[0], along[len(along) // 2], along[-1]))
+        if len(along) < 3:  # too thin to tell
+            return not all(layer.all() for layer in first + last)
+        return not all(map(np.array_equal, first + first, middle + last))
 
     def _widened(self, box: Box, axes: Sequence[int]) -> Box:
         """By an odd number of cells, for a function that takes them in pairs."""
@@ -198,8 +246,8 @@ class DepthCheck:
         for axis in axes:
             more = max(self._depths[axis], len(box[axis]) // 8) | 1
             first, end = box[axis].start - more, box[axis].stop + more
-            wraps = axis in self._grid._periodic_axes
-            wider[axis] = range(first, end) if wraps else range(max(first, 0), min(end, self._grid.cells[axis]))
+            wraps = axis in self._periodic
+            wider[axis] = range(first, end) if wraps else range(max(first, 0), min(end, self._cells[axis]))
         return wider
 
     def _may_cross_gaps(self, read: Read, box: Box, divided: Sequence[int], axis: int) -> bool:
@@ -218,14 +266,14 @@ class DepthCheck:
     def _crosses_a_gap(self, read: Read, box: Box, divided: Sequence[int], axis: int) -> bool:
         """Whether values depend on the far side of a gap that begins in the block, or next to it, and leaves it."""
         def has_values(part: Box) -> np.ndarray:
-            return functools.reduce(np.logical_and, map(np.isfinite, read(part)))[_within(part, part, self._depths)]
+            return functools.reduce(np.logical_and, map(np.isfinite, read(part)))[within(part, part, self._depths)]
 
         def moved(part: Box, along: range) -> Box:
             return [*part[:axis], along, *part[axis + 1:]]
 
-        wide, length = self._widened(box, [axis]), self._grid.cells[axis]
+        wide, length = self._widened(box, [axis]), self._cells[axis]
         first, end = wide[axis].start, wide[axis].stop
-        limits = (end - length, first + length) if axis in self._grid._periodic_axes else (0, length)
+        limits = (end - length, first + length) if axis in self._periodic else (0, length)
         seen = has_values(wide)
         for edge in 0, -1:
             # The lines of cells whose gap has not ended yet, as far as `far` goes.
@@ -258,8 +306,8 @@ class DepthCheck:
         def line(axis: int, cell: Sequence[int]) -> Box:
             thin = [range(cell[i], cell[i] + 1) if i in divided else along for i, along in enumerate(box)]
             across = math.prod(len(along) + 2 * self._depths[i] for i, along in enumerate(thin) if i != axis)
-            length = max(min(self._grid.cells[axis], _MAX_LINE_CELLS // across), 1)
-            first = min(max(cell[axis] - length // 2, 0), self._grid.cells[axis] - length)
+            length = max(min(self._cells[axis], _MAX_LINE_CELLS // across), 1)
+            first = min(max(cell[axis] - length // 2, 0), self._cells[axis] - length)
             return [*thin[:axis], range(first, first + length), *thin[axis + 1:]]
 
         for axis in set(divided) - self._has_long_reach.keys():
@@ -268,7 +316,7 @@ class DepthCheck:
             self._has_long_reach[axis] = len(trial[axis]) > len(box[axis]) and self._reaches_far(
                 self._made_up(trial, dtypes), trial, axis, box)
         if self._lines_left > 0 and (axes := [axis for axis in divided if self._has_long_reach[axis]]):
-            has_values = functools.reduce(np.logical_and, map(np.isfinite, read(box)))[_within(box, box, self._depths)]
+            has_values = functools.reduce(np.logical_and, map(np.isfinite, read(box)))[within(box, box, self._depths)]
             if has_values.any():
                 self._lines_left -= 1
                 cell = [along[at] for along, at in zip(box, np.unravel_index(has_values.argmax(), has_values.shape))]
@@ -284,62 +332,67 @@ class DepthCheck:
 
         def read(part: Box) -> list[np.ndarray]:
             with_halo = [range(along.start, along.stop + 2 * width) for along, width in zip(part, self._depths)]
-            return [array[_within(with_halo, line, [0] * len(line))].copy() for array in made_up]
+            return [array[within(with_halo, line, [0] * len(line))].copy() for array in made_up]
 
         return read
 
     def _reaches_far(self, read: Read, line: Box, axis: int, box: Box) -> bool:
         """Whether its ends, if they are as long as the block `box`, get other values by themselves."""
         with contextlib.suppress(Exception), warnings.catch_warnings(action="ignore"):
-            result = _fields.unmasked(self._func(*read(line))).copy()
+            result = self._evaluate(line, read(line))
             return any(self._disagree(read, line, result, [*line[:axis], end, *line[axis + 1:]])
                        for end in (line[axis][:len(box[axis])], line[axis][-len(box[axis]):]))
         return False
 
-    def _disagree(self, read: Read, box: Box, result: np.ndarray, other_box: Box, part: Box | None = None) -> bool:
-        """Whether the function gives another block other values in the cells that both have, or in a part of those."""
-        shared = part or [range(max(a.start, b.start), min(a.stop, b.stop)) for a, b in zip(box, other_box)]
+    def _disagree(self, read: Read, box: Box, result: Any, other_box: Box, part: Box | None = None,
+                  is_rim: bool = False) -> bool | None:
+        """Whether the function gives another block other values in the cells that both have, or in a part of those.
 
-        def cut(cells: np.ndarray, whole: Box) -> np.ndarray:
-            """A copy, since the function may return the same buffer each time."""
-            cells = _fields.unmasked(cells)[_within(shared, whole, self._depths)]
+        None if it fails on that block. For a rim, the rounding is judged without computing `box` again.
+        """
+        shared = part or [range(max(a.start, b.start), min(a.stop, b.stop)) for a, b in zip(box, other_box)]
+        axes = [axis for axis, along in enumerate(box) if not along == other_box[axis] == shared[axis]]
+
+        def cut(own_result: Any, whole: Box) -> np.ndarray:
+            cells = self._values_of(own_result, whole, shared, axes)
             return cells.astype(np.result_type(cells.dtype, float))
 
         def compute(whole: Box, nudge: int = 0, move: Callable = _nudged) -> np.ndarray:
-            arrays = (move(array, nudge) if nudge and array.dtype.kind == "f" else array for array in read(whole))
-            return cut(self._func(*arrays), whole)
+            arrays = [move(array, nudge) if nudge and array.dtype.kind == "f" else array for array in read(whole)]
+            return cut(self._evaluate(whole, arrays), whole)
 
         def rounding_of_doubles(whole: Box, cells: np.ndarray) -> float:
             """The function may still round to float32. That shows in how unevenly it follows its input."""
             up, down = compute(whole, 1, _scaled), compute(whole, -1, _scaled)
-            return _ROUNDING_PER_NUDGE * _largest(up + down - 2 * cells, 2.0 ** -52 * cells)
+            return _ROUNDING_PER_NUDGE * largest(up + down - 2 * cells, 2.0 ** -52 * cells)
 
         def error_of_offset(limit: float) -> np.ndarray | float:
             """By how much the two blocks differ on a level input, where that is below `limit`."""
             with contextlib.suppress(Exception):  # it may divide by the input's variance
                 levels = [_level_of(array) if array.dtype == np.float64 else None for array in read(box)]
-                one, another = (cut(self._func(*(array if level is None else _levelled(array, level) for array, level
-                                                 in zip(read(whole), levels))), whole) for whole in (box, other_box))
+                one, another = (cut(self._evaluate(whole, [array if level is None else _levelled(array, level)
+                                                           for array, level in zip(read(whole), levels)]), whole)
+                                for whole in (box, other_box))
                 return np.where(abs(one - another) <= limit, one - another, 0)
             return 0
 
         # A function that fails on a shape which the job never gives it has done nothing wrong.
         with contextlib.suppress(Exception), warnings.catch_warnings(action="ignore"):
             ours, other = cut(result, box), compute(other_box)
-            if np.array_equal(ours, other, equal_nan=True):
+            if ours.tobytes() == other.tobytes() or not (matters := _differences(ours, other, self._tolerance)).any():
                 return False
             trials = [(whole, cells, [compute(whole, 1), compute(whole, -1)])
-                      for whole, cells in ((box, ours), (other_box, other))]
+                      for whole, cells in ((box, ours), (other_box, other))[is_rim:]]
             tolerance = max(_rounding(nudged, read(whole), cells) for whole, cells, nudged in trials)
             finer = tolerance
-            least = _NEGLIGIBLE * max(tolerance, _range_of(ours, trials[0][2]))
-            if _differences(ours, other, least).any() and _has_doubles(read(box)):
+            least = _NEGLIGIBLE * max(tolerance, _range_of(*trials[0][1:]))
+            if _differences(ours, other, least).any() and _has_doubles(read(trials[0][0])):
                 finer = min(max(least, *(rounding_of_doubles(whole, cells) for whole, cells, _ in trials)), tolerance)
-            differs = _differences(ours, other, finer)
+            differs = matters & _differences(ours, other, finer)
             if finer < tolerance and differs.any():
-                limit = min(_OF_OFFSET * _largest(ours), _OF_RANGE * _range_of(ours, trials[0][2]))
+                limit = min(_OF_OFFSET * largest(ours), _OF_RANGE * _range_of(*trials[0][1:]))
                 differs &= _differences(ours, other + error_of_offset(limit), finer)
             for _, cells, nudged in trials:  # a threshold makes a whole step of a rounding error
                 differs &= ~(_differences(cells, nudged[0], tolerance) | _differences(cells, nudged[1], tolerance))
-            return differs.any() and not _differences(other, compute(other_box), finer).any()  # not if it is random
-        return False
+            return bool(differs.any() and not _differences(other, compute(other_box), finer).any())  # not if random
+        return None

@@ -45,7 +45,7 @@ class LibraryCall:
     def __init__(self, name: str, fields: Mapping[str, Any], *, periodic: Hashable | Iterable[Hashable] = (),
                  blocks: Mapping[str, int] | None = None, ghost: int | Mapping[str, int] = 0,
                  windows: Hashable | None = None, options: Mapping[str, Any] | None = None,
-                 grid: dict[str, Any] | None = None) -> None:
+                 grid: dict[str, Any] | None = None, broadcasts: bool = True) -> None:
         self.fields = fields if isinstance(fields, Fields) else Fields(fields)
         self.dims, self.shape, self.axis = self.fields.dims, self.fields.shape, self.fields.axis
         periodic, options = _input.periodic_names(periodic), dict(options or {})
@@ -56,7 +56,7 @@ class LibraryCall:
         self.job._plan.load_nothing()
         self.job.name_steps(name)
         self.job.record_settings(call=name, periodic=periodic, fields=list(self.fields.values()))
-        self.inputs = {name: self.job._field(field) for name, field in self.fields.items()}
+        self.inputs = {name: self.job._field(field) for name, field in self.fields.items() if broadcasts}
         self.sources = {name: _engine.Source(field) for name, field in self.inputs.items()}
 
     def output(self, path: str | os.PathLike, name: str, attrs: Mapping[str, Any] | None = None) -> Any:

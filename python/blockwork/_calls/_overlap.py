@@ -2,7 +2,6 @@
 
 import contextlib
 import functools
-import inspect
 import math
 import os
 from collections.abc import Callable, Hashable, Mapping, Sequence
@@ -29,6 +28,8 @@ if TYPE_CHECKING:
 # Blocks are chosen as if a worker had no more memory than this. That gives them about a million cells,
 # so that the function's temporary arrays stay in the processor's caches.
 _MAX_WORKER_BYTES = 128 << 20
+# But a block of whole maps has about 16 of them if there is room, since the check of the depth computes one again.
+_BYTES_FOR_A_LAYERS_CELL = 16 * 128
 
 
 def _dimension_of_windows(fields: Fields, excluded: list[Hashable], boundaries: list[list[int]],
@@ -77,15 +78,16 @@ def _fill_of(name: str, dtype: np.dtype, fill: Any, has_edges: bool) -> Any:
 
 @library_call
 def map_overlap(func: Callable[..., np.ndarray], *fields: "xarray.DataArray", depth: int | Mapping[Hashable, int],
-                periodic: Any = (), fill: float = np.nan, output: str | os.PathLike,
-                blocks: Mapping[str, int] | None = None, **options: Any) -> "xarray.DataArray":
+                periodic: Any = (), fill: float | str = np.nan, output: str | os.PathLike,
+                blocks: Mapping[str, int] | None = None, tolerance: float = 0, dtype: Any = None,
+                **options: Any) -> "xarray.DataArray":
     """Applies a stencil or a filter to fields of any size, a block at a time.
 
     Args:
         func: takes a NumPy array for each field, with a halo around the block's cells, and returns an
             array of that shape, whose halo is dropped. It may change its arguments. A cell of its result
             must depend only on cells within `depth` of it, or along dimensions that stay whole.
-            Every block tests that, by calling it again as a smaller and a larger block, and raises BadInput if not.
+            Every block tests that, by calling it again on a thin rim of its cells, and raises BadInput if not.
         fields: DataArrays, in memory or lazy. They are broadcast to the dimensions of the first that has
             them all, in that order.
         depth: the cells of halo on each side, such as {"time": 0, "lat": 2, "lon": 2}; or one number for all
@@ -93,10 +95,13 @@ def map_overlap(func: Callable[..., np.ndarray], *fields: "xarray.DataArray", de
         periodic: the dimension that wraps around, or a list of them.
         fill: the halo's value beyond other edges, and beyond a hole in the coordinate of x or y. Each field keeps its
             type: a mask has False in place of NaN, and a field of integers needs a `fill` that it can hold.
+            With "reflect" the halo mirrors the cells inside the edge, as in SciPy: c b a | a b c.
         output: a .zarr or .nc path. It gets the variable `result`, of the type that `func` returns, with the
             fields' coordinates and the first one's attributes.
         blocks: how many along some dimensions; the others stay whole, also in the output's chunks.
             By default those that `depth` names may be divided.
+        tolerance: by how much a value of the result may depend on cells beyond `depth`, as that of a Gaussian does.
+        dtype: the type of the output, such as "float32" for a function that computes in float64. Floats are rounded.
         options: run options, such as `machines=3`.
 
     Returns:
@@ -108,11 +113,12 @@ def map_overlap(func: Callable[..., np.ndarray], *fields: "xarray.DataArray", de
         >>> bw.map_overlap(np.gradient, sst, depth={"lon": 1}, periodic="lon", output="slope.nc").values
         array([ 0.5,  3.5, -0.5, -3.5])
     """
-    if not callable(func) or not fields:
-        raise BadInput("map_overlap takes a function, and then one field or more")
-    _check_takes(func, len(fields))
-    if not isinstance(fill, (int, float, np.integer, np.floating, np.bool_)):
-        raise BadInput(f"`fill` must be a number, and not {fill!r}")
+    _depth_check.check_takes("map_overlap", func, len(fields), "an array")
+    _depth_check.check_tolerance(tolerance)
+    reflects = isinstance(fill, str) and fill == "reflect"
+    if not reflects and not isinstance(fill, (int, float, np.integer, np.floating, np.bool_)):
+        raise BadInput(f'`fill` must be a number or "reflect", and not {fill!r}')
+    declared = _declared_type(dtype)
     inputs = Fields({f"field {number}": field for number, field in enumerate(fields, 1)})
     _warn_of_outer_product(inputs)
     inputs.check_output(output)
@@ -130,10 +136,11 @@ def map_overlap(func: Callable[..., np.ndarray], *fields: "xarray.DataArray", de
     holes = [inputs.adjacency.axes[dim].holes if dim in with_halos else [] for dim in inputs.dims]
     has_edges = any(holes) or any(dim not in wrapping for dim in with_halos)
     dtypes = {name: _sources.type_of(field) for name, field in inputs.items()}
-    fills = {name: _fill_of(name, dtype, fill, has_edges) for name, dtype in dtypes.items()}
+    fills = {name: 0 if reflects else _fill_of(name, dtype, fill, has_edges) for name, dtype in dtypes.items()}
     windows = _dimension_of_windows(inputs, wrapping + whole, boundaries, blocks)
     run_options = _options.run_options(options)
-    grid = _input.grid_like(inputs.sizes, boundaries, blocks, depth, periodic, windows, run_options, _MAX_WORKER_BYTES,
+    worker_bytes = max(_MAX_WORKER_BYTES, _BYTES_FOR_A_LAYERS_CELL * math.prod(inputs.sizes[dim] for dim in whole))
+    grid = _input.grid_like(inputs.sizes, boundaries, blocks, depth, periodic, windows, run_options, worker_bytes,
                             whole)
     if whole:
         _check_blocks_fit(grid, depth, whole, run_options)
@@ -153,30 +160,35 @@ def map_overlap(func: Callable[..., np.ndarray], *fields: "xarray.DataArray", de
     apply = call.job._callback(on_grid, len(readers))
     call.job._variables.check(func)
     interior = tuple(slice(width, -width or None) for width in depths)
-    check = _depth_check.DepthCheck(on_grid, call.job.grid, depths)
+    check = _depth_check.DepthCheck(
+        lambda box, arrays: _fields.unmasked(on_grid(*arrays)).copy(),
+        lambda result, box, part, axes: result[_depth_check.within(part, box, depths)], cells,
+        call.job.grid._periodic_axes, depths,
+        [axis for axis, dim in enumerate(dims) if dim in depth or dim in (blocks or ())], tolerance)
 
     def result_of(lent: Any, box: _depth_check.Box, limits: list[_pieces.Limits]) -> np.ndarray:
+        def read_anew(wide: _depth_check.Box) -> list[np.ndarray]:
+            lower, upper = [along.start for along in wide], [along.stop for along in wide]
+            arrays = [reader(lent, lower, upper) for reader in readers]
+            if reflects:
+                return [_pieces.reflected(limits, one, lower, cells, call.job.grid._periodic_axes) for one in arrays]
+            return [_pieces.filled_beyond(limits, array, lower, own) for array, own in zip(arrays, fills.values())]
+
+        read = _holding(read_anew, check.with_rims(box) if all(box) else box, depths)
         with_halo = tuple(len(along) + 2 * width for along, width in zip(box, depths))
-
-        def read(box: _depth_check.Box) -> list[np.ndarray]:
-            lower = [along.start - width for along, width in zip(box, depths)]
-            upper = [along.stop + width for along, width in zip(box, depths)]
-            return [_pieces.filled_beyond(limits, reader(lent, lower, upper), lower, own_fill)
-                    for reader, own_fill in zip(readers, fills.values())]
-
         result = _checked(apply(lent, *read(box)), with_halo).copy()  # it may return the same buffer each time
         if all(box):
             axis = check.axis_with_too_little_depth(read, result, box)
             if axis is not None:
                 raise BadInput(f"the function of map_overlap looks further along {inputs.dims[axis]} than its depth of "
                                f"{depths[axis]}, so the result depends on the blocks: raise `depth`, or give "
-                               f"`blocks` that leave {inputs.dims[axis]} whole")
+                               f"`blocks` that leave {inputs.dims[axis]} whole, or a `tolerance` if little changes")
             axis = check.axis_with_a_broken_seam(read, result, box)
             if axis is not None:
                 raise BadInput(f"the function of map_overlap looks further along {inputs.dims[axis]} than its depth of "
                                f"{depths[axis]}, so the result is wrong at the seam: raise `depth`, or leave "
                                f"{inputs.dims[axis]} out of `periodic` if its ends are meant to be edges")
-        return result[interior]
+        return result[interior] if declared is None else _converted(result[interior], declared)
 
     def arrays_of(state: None, shape: list[int], ghost_shape: list[int], lent: Any) -> tuple[list, list]:
         box = [range(along.start, along.stop) for along in Block(call.job.grid, lent).bounds]
@@ -203,14 +215,33 @@ def _warn_of_outer_product(fields: Fields) -> None:
              "are the same dimension, or a staggered one, rename them or interpolate to the same cells")
 
 
-def _check_takes(func: Callable, count: int) -> None:
-    try:
-        inspect.signature(func).bind(*range(count))
-    except ValueError:  # a built-in function
-        pass
-    except TypeError as error:
-        raise BadInput(f"the function of map_overlap must take an array for each field, {count} in all: "
-                       f"{error}") from None
+def _declared_type(dtype: Any) -> np.dtype | None:
+    with contextlib.suppress(TypeError):
+        if dtype is None or (np.dtype(dtype).kind in "biuf" and np.dtype(dtype) != np.float16):
+            return None if dtype is None else np.dtype(dtype)
+    raise BadInput(f'`dtype` must be a type of real numbers that a file can hold, such as "float32", and not {dtype!r}')
+
+
+def _converted(result: np.ndarray, dtype: np.dtype) -> np.ndarray:
+    with contextlib.suppress(BadInput):
+        if result.dtype.kind != "c" and _fields.can_hold(dtype, result):
+            return _fields.rounded(result, dtype).astype(dtype, copy=False)
+    raise BadInput(f"the function of map_overlap returns a value that {dtype} cannot hold: give a wider `dtype`")
+
+
+def _holding(read_anew: _depth_check.Read, box: _depth_check.Box, depths: Sequence[int]) -> _depth_check.Read:
+    """Reads `box` with its halo once, and gives copies of the boxes that lie within it."""
+    def with_halo(own: _depth_check.Box) -> _depth_check.Box:
+        return [range(along.start - width, along.stop + width) for along, width in zip(own, depths)]
+
+    held = read_anew(with_halo(box))
+
+    def read(part: _depth_check.Box) -> list[np.ndarray]:
+        if any(own.start < along.start or own.stop > along.stop for own, along in zip(part, box)):
+            return read_anew(with_halo(part))
+        return [array[_depth_check.within(with_halo(part), box, depths)].copy() for array in held]
+
+    return read
 
 
 def _reader(field: Any, dtype: np.dtype, fill: Any) -> Callable[..., np.ndarray]:

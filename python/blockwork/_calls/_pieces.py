@@ -37,3 +37,18 @@ def filled_beyond(limits: Sequence[Limits], array: np.ndarray, lower: Sequence[i
             for outside in slice(max(int(low) - first, 0)), slice(max(int(high) - first, 0), None):
                 array[(*[slice(None)] * axis, outside)] = fill
     return array
+
+
+def reflected(limits: Sequence[Limits], array: np.ndarray, lower: Sequence[int], cells: Sequence[int],
+              periodic: Container[int]) -> np.ndarray:
+    """Overwrites the cells outside the limits, and beyond the edges of the grid, with the mirror image of the rest."""
+    for axis, ((low, high), first) in enumerate(zip(limits, lower)):
+        if not math.isfinite(low) and axis in periodic:
+            continue
+        start, length = (int(low), int(high - low)) if math.isfinite(low) else (0, cells[axis])
+        offsets = np.arange(array.shape[axis]) + first - start
+        outside = np.flatnonzero((offsets < 0) | (offsets >= length))
+        folded = offsets[outside] % (2 * length)
+        mirrored = np.minimum(folded, 2 * length - 1 - folded) + start - first
+        array[(*[slice(None)] * axis, outside)] = array.take(mirrored, axis, mode="clip")
+    return array

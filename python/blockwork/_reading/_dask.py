@@ -1,7 +1,7 @@
 """Translates a Dask array into a lazy array, so that the engine's reader reads the files beneath it.
 
-Slicing, transposing, joining and functions that work cell by cell are translated, and need Dask no
-more. Any other graph is left to Dask a chunk at a time, with the engine's reader in place of
+Slicing, picking, transposing, joining and functions that work cell by cell are translated, and need Dask
+no more. Any other graph is left to Dask a chunk at a time, with the engine's reader in place of
 xarray's. Either way, a small result of a large computation, such as the mean in
 `sst - sst.mean("time")`, is computed once before the job, since every block would need it.
 
@@ -36,13 +36,14 @@ _OPERATORS = [getattr(operator, name) for name in (
     "abs add and_ eq floordiv ge gt invert le lt mod mul ne neg or_ pow sub truediv xor".split())]
 _REARRANGEMENTS = {"broadcast_to", "concatenate", "getitem", "rechunk-merge", "transpose"}
 
-# Limits on what is computed before the job: any array, one that is in memory already, and the
+# Limits on what is computed before the job: any array, and one that is in memory already or is the
 # result of a reduction.
 _MAX_TINY_BYTES = 1 << 12
-_MAX_COPIED_BYTES = 64 << 20
-_MAX_REDUCED_BYTES = 256 << 20
+_MAX_SHARED_BYTES = 256 << 20
 _MIN_REDUCTION_FACTOR = 4
+_CHUNKS_WORTH_A_JOB = 32
 
+_MAX_COPIED_BYTES = 64 << 20  # of an array that a task holds
 _MAX_COPIES = 2  # of each layer, on average, in a formula that is sliced again
 
 _copying_layers: dict[int, Any] = {}  # by the ids of the layers for which they stand
@@ -106,6 +107,11 @@ class _ForGetter:
         self.shape, self.ndim, self.dtype = view.shape, len(view.shape), dtype
 
     def __getitem__(self, key: Any) -> np.ndarray:
+        if isinstance(key, tuple) and len(key) == self.ndim and all(
+                isinstance(item, slice) and item.step in (None, 1) for item in key):
+            lower, upper = zip(*(item.indices(length)[:2] for item, length in zip(key, self.shape)))
+            if all(map(operator.lt, lower, upper)):
+                return np.asarray(self._view.read(lower, upper))
         try:
             dropped = tuple(0 if isinstance(item, (int, np.integer)) else slice(None) for item in key)
             part = Picked.of(self._view, [[item] if isinstance(item, (int, np.integer)) else item for item in key])
@@ -238,8 +244,10 @@ def repeatable(array: Any) -> Any:
 
 
 class ComputedByDask(LazyArray):
-    """Runs the tasks of the chunks that a box touches. It keeps the last of those chunks, since the
+    """Runs the tasks of the chunks that a box touches, and keeps those that reach beyond it, since the
     next box is likely to lie in them too."""
+
+    computes_whole_chunks = True
 
     def __init__(self, array: Any) -> None:
         import dask
@@ -267,6 +275,7 @@ class ComputedByDask(LazyArray):
                                               starts, i, start, end in zip(self._starts, position, lower, upper))]
 
         parts = {position: part(position) for position in wanted}
+        self._kept = {position: chunk for position, chunk in self._kept.items() if parts[position].size < chunk.size}
         dtype = np.result_type(*{one.dtype for one in parts.values()})  # masked chunks of integers may differ
         return _joined({position: _fields.exactly(one, dtype) for position, one in parts.items()})[0]
 
@@ -371,9 +380,17 @@ class Translator:
         if _kind(name) in _REARRANGEMENTS or _elementwise_function(layer) or f"original-{name}" in inputs:
             return False
         if not inputs and name.startswith(("array-", "xarray-")):
-            return _bytes_of(layer) <= _MAX_COPIED_BYTES
-        return _bytes_of(layer) <= min(_MAX_REDUCED_BYTES, max(
-            _MAX_TINY_BYTES, self._max_bytes_under(name) / _MIN_REDUCTION_FACTOR))
+            return _bytes_of(layer) <= _MAX_SHARED_BYTES
+        if _bytes_of(layer) <= _MAX_TINY_BYTES:
+            return True
+        is_small = _bytes_of(layer) <= min(_MAX_SHARED_BYTES, self._max_bytes_under(name) / _MIN_REDUCTION_FACTOR)
+        return is_small and not self._divides_among_blocks(name)
+
+    def _divides_among_blocks(self, name: str) -> bool:
+        """As a coarsened field does: it is not broadcast, and has chunks enough for each block to compute its own."""
+        layer = self._graph.layers[name]
+        is_broadcast = math.prod(layer.collection_annotations["shape"]) < self._array.size
+        return not is_broadcast and len(layer) >= _CHUNKS_WORTH_A_JOB
 
     def _max_bytes_under(self, name: str) -> float:
         """Of the arrays that a layer is computed from. A slice does not count what it leaves out."""
@@ -407,6 +424,8 @@ class Translator:
         array, chunks = self._translate(below)
         # A slice copies the formula beneath it, so the copies multiply with each pass of a filter.
         require(not isinstance(array, Expression) or len(array.nodes()) <= _MAX_COPIES * len(self._graph.layers))
+        if _kind(name) == "getitem" and any(str(key).startswith("shuffle-taker-") for key in layer):
+            return self._picking(name, array, chunks)
         if _kind(name) == "getitem":
             return self._slicing(name, array, chunks)
         if _kind(name) == "transpose":
@@ -465,6 +484,28 @@ class Translator:
                 along = sum((one[axis] for one in chunks), ())
                 return View.join(views, axis), (*chunks[0][:axis], along, *chunks[0][axis + 1:])
         return self._translate(*self._graph.dependencies[name])
+
+    def _picking(self, name: str, array: Any, chunks: Any) -> Translation:
+        """Positions along one axis, as in `clim.sel(month=time.dt.month)`. The tasks are run on the positions."""
+        from dask.core import get
+        from dask.optimization import cull
+
+        layer, (below,) = self._graph.layers[name], self._graph.dependencies[name]
+        axis, = {axis for key in layer if str(key).startswith("shuffle-taker-")
+                 for axis, item in enumerate(layer[key].value[1]) if not isinstance(item, slice) or item != slice(None)}
+
+        def along_axis(item: Any, otherwise: Any) -> list[Any]:
+            return [item if other == axis else otherwise for other in range(len(chunks))]
+
+        starts = itertools.accumulate(chunks[axis], initial=0)
+        positions = {(below, *along_axis(i, 0)): np.arange(start, end).reshape(along_axis(-1, 1))
+                     for i, (start, end) in enumerate(itertools.pairwise(starts))}
+        about = layer.collection_annotations
+        keys = list(itertools.takewhile(layer.__contains__, ((name, *along_axis(i, 0)) for i in itertools.count())))
+        picked = [np.ravel(part) for part in get(cull(dict(layer) | positions, keys)[0], keys)]
+        result = Picked.of(array, along_axis(np.concatenate(picked), slice(None)))
+        require(result.shape == tuple(about["shape"]))
+        return result, (*chunks[:axis], tuple(map(len, picked)), *chunks[axis + 1:])
 
     def _slicing(self, name: str, array: Any, chunks: Any) -> Translation:
         offsets = [list(itertools.accumulate(lengths, initial=0)) for lengths in chunks]

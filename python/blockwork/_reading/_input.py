@@ -123,6 +123,13 @@ class Input:
         return [list(itertools.accumulate(along[:-1])) if isinstance(along, tuple)
                 else list(range(along, length, along)) for along, length in zip(chunks, variable.shape)]
 
+    def computes_whole_chunks(self, variable: Any) -> bool:
+        """Whether Dask is left to compute it, so that each block pays for all of each chunk that it touches."""
+        if self._has_opaque_source(cells := cells_of(variable)):
+            return not _opaque.is_small(cells)
+        view = self.files.view_of(variable)
+        return view.computes_whole_chunks if view else variable.chunks is not None
+
     def read_box(self, source: Any, lower: Corner, upper: Corner) -> np.ndarray:
         """In the order of the source's own axes. The result may be a view that must not be changed."""
         if (view := self._view_of(source)) and all(map(operator.lt, lower, upper)):

@@ -4,10 +4,13 @@ A box is given by two corners: its first cell, and the cell just past its last.
 """
 
 import bisect
+import contextlib
+import contextvars
 import dataclasses
+import functools
 import itertools
 import operator
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from typing import Any
 
 import numpy as np
@@ -31,10 +34,27 @@ def require(condition: Any) -> None:
         raise ValueError("not recognised")
 
 
+_boxes_read: contextvars.ContextVar[dict | None] = contextvars.ContextVar("boxes_read", default=None)
+
+
+@contextlib.contextmanager
+def sharing_reads() -> Iterator[None]:
+    """Keeps what is read inside it, so that expressions which share an input read it once.
+
+    The chunk cache does not do that, since it frees a chunk as soon as each of its cells has been read.
+    """
+    token = _boxes_read.set({})
+    try:
+        yield
+    finally:
+        _boxes_read.reset(token)
+
+
 class LazyArray:
     """Those that can be part of a larger one also have `select` and `transpose`."""
 
     shape: tuple[int, ...]
+    computes_whole_chunks = False  # whether a part of a chunk costs as much as all of it, in every block anew
 
     def read(self, lower: Corner, upper: Corner) -> np.ndarray:
         """The box is not empty. The result may be a view that must not be changed."""
@@ -123,7 +143,20 @@ class View(LazyArray):
                     tuple(offset + start for view, offset in zip(views, offsets)
                           for start in view.starts), axis, history)
 
+    @functools.cached_property
+    def _identity(self) -> tuple:
+        return self.stored.name(), repr((self.stored.files(), self.history)), self.decoders
+
     def read(self, lower: Corner, upper: Corner) -> np.ndarray:
+        if (boxes_read := _boxes_read.get()) is None:
+            return self._read(lower, upper)
+        for start, end, cells in (boxes := boxes_read.setdefault(self._identity, [])):
+            if all(map(operator.le, [*start, *upper], [*lower, *end])):
+                return cells[tuple(slice(low - first, high - first) for first, low, high in zip(start, lower, upper))]
+        boxes.append((lower, upper, self._read(lower, upper)))
+        return boxes[-1][2]
+
+    def _read(self, lower: Corner, upper: Corner) -> np.ndarray:
         stored = np.empty(list(map(operator.sub, upper, lower)), self.stored.type())
         self.stored.read_stored(stored, lower, lower, upper)
         first = bisect.bisect(self.starts, lower[self.axis])
@@ -149,15 +182,15 @@ class View(LazyArray):
 
 @dataclasses.dataclass(frozen=True, eq=False)
 class Picked(LazyArray):
-    """The cells of a view at some positions along each axis: every other row, say, or all in reverse."""
+    """The cells of an array at some positions along each axis: every other row, say, or each day's month."""
 
-    view: View
+    view: Any  # a View, or any other lazy array that can be part of a larger one
     positions: tuple[np.ndarray, ...]
 
     _MAX_SPAN_PER_CELL = 4  # positions that lie further apart than this are read separately
 
     @staticmethod
-    def of(array: "View | Picked", key: Sequence[Any]) -> "View | Picked":
+    def of(array: Any, key: Sequence[Any]) -> Any:
         """`key` has an integer, a slice or a list of positions for each axis, or None for a new one."""
         view, old = (array.view, array.positions) if isinstance(array, Picked) else (
             array, map(range, array.shape))

@@ -1,0 +1,150 @@
+"""Merges the results of two blocks of `apply`, as its `combine` says."""
+
+import dataclasses
+import functools
+import math
+import operator
+from collections.abc import Callable, Hashable, Sequence
+from typing import Any
+
+import numpy as np
+
+from .._errors import BadInput
+from .._writing._dataset_output import Box
+from ._dataset_call import slices_in
+from ._operands import LONE, Cutout, Operands
+from ._result_layout import ResultLayout
+from ._returned_block import Returned, called
+
+_BOTH_INFINITIES = ("a sum has both infinities among its terms, and `combine` would take their NaN for a gap: "
+                    "mask them with .where(np.isfinite), or give combine=operator.add")
+
+
+def _sum(a: np.ndarray, b: np.ndarray) -> np.ndarray:
+    """NaN means absent, as for a class of density that one block does not have."""
+    with np.errstate(invalid="ignore"):
+        total = np.asarray(a + b)
+    if total.dtype.kind in "fc" and np.isnan(total).any():
+        if (np.isinf(a) & (a == -b)).any():
+            raise BadInput(_BOTH_INFINITIES)
+        np.copyto(total, b, where=np.isnan(a))
+        np.copyto(total, a, where=np.isnan(b))
+    return total
+
+
+def _mean(earlier: Returned, later: Returned) -> Returned:
+    """In doubles, until `Combination.finished`."""
+    variables, weights = dict(earlier.variables), {}
+    for name in earlier.weights:
+        weights[name] = earlier.weights[name] + later.weights[name]
+        total = _sum(*(np.asarray(one.variables[name].values * one.weights[name]) for one in (earlier, later)))
+        variables[name] = variables[name].copy(data=np.asarray(total / np.maximum(weights[name], 1)))
+    return dataclasses.replace(earlier, variables=variables, weights=weights)
+
+
+_OPERATIONS: dict[str, Callable] = {"sum": _sum, "min": np.fmin, "max": np.fmax}
+COMBINATIONS = [*_OPERATIONS, "mean"]
+
+
+class Combination:
+    """`how` is the argument `combine`. Without one, the blocks must agree on whatever lacks their dimension."""
+
+    def __init__(self, layout: ResultLayout, operands: Operands, how: Any) -> None:
+        self._layout, self._operands, self.how = layout, operands, how
+
+    def weighted(self, returned: Returned, cutout: Cutout, box: Box) -> Returned:
+        """Notes what a block's result counts for in a mean. Raises BadInput if a NaN in it may not mean absent."""
+        names = [name for names in self._layout.merged.values() for name in names if self.is_combined(name)]
+        for name in names if self.how in ("sum", "mean") else ():
+            variable = returned.variables[name]
+            if variable.dtype.kind == "f" and np.isnan(variable.values).any() and any(
+                    np.isinf(one).any() and np.isposinf(one).any() and np.isneginf(one).any()
+                    for one in cutout.arrays.values() if one.dtype.kind == "f"):
+                raise BadInput(_BOTH_INFINITIES)
+            if self.how == "mean":
+                returned.weights[name] = self._weights_of(name, variable, cutout, box)
+        return returned
+
+    def _weights_of(self, name: Hashable, mean: Any, cutout: Cutout, box: Box) -> np.ndarray:
+        """How many cells have a value: in the variable of the same name, or else in all the fields."""
+        import xarray
+
+        if mean.dtype.kind not in "fc":
+            raise BadInput(f'combine="mean" merges means, but {called(name)} holds {mean.dtype}')
+        sources, free = self._operands.sources, self._layout.free
+        keys = [key for key in sources if key[1] == name != LONE] or [
+            key for key, one in sources.items() if set(one.dims) <= set(box)]
+        has_value = functools.reduce(operator.and_, (xarray.Variable(dims, cutout.arrays[key][slices_in(
+            cutout.box, box, dims)]).notnull() for key in keys for dims in [sources[key].dims]))
+        dropped = [dim for dim, length in has_value.sizes.items() if mean.sizes.get(dim) != length]
+        repeats = math.prod(len(box[dim]) for dim in free if dim not in (*has_value.dims, *mean.dims))
+        counts = has_value.sum(dropped).set_dims(dict(mean.sizes)).values
+        # A function that makes something of no values has taken the absent cells for values.
+        counts = np.where(counts > 0, counts, math.prod(has_value.sizes[dim] for dim in dropped))
+        return np.where(np.isnan(mean.values), 0.0, float(repeats) * counts)
+
+    def finished(self, part: Returned) -> Returned:
+        """With the types that the function gives."""
+        return dataclasses.replace(part, variables=part.variables | {
+            name: part.variables[name].astype(self._layout.trial.variables[name].dtype) for name in part.weights})
+
+    def is_combined(self, name: Hashable) -> bool:
+        return self.how is not None and name not in self._layout.trial.coords
+
+    def merge(self, dim: Hashable, earlier: Returned | None, later: Returned | None) -> Returned | None:
+        """None stands for a block without cells."""
+        if earlier is None or later is None:
+            return earlier or later
+        names = [name for name in earlier.variables if self.is_combined(name)]
+        for name in earlier.variables.keys() - {*names, *self._layout.constant, *self._layout.passed}:
+            if not earlier.variables[name].equals(later.variables[name]):
+                raise BadInput(f"{called(name)} lacks {dim}, but differs from block to block along it: give "
+                               f"whole={dim!r}, or `combine` to merge the blocks' results")
+        if not names:
+            return earlier
+        if callable(self.how):
+            return self._merged_by_function(earlier, later)
+        if self.how == "mean":
+            return _mean(earlier, later)
+        types = {name: np.result_type(earlier.variables[name].dtype, later.variables[name].dtype) for name in names}
+        earlier, later = self.aligned([earlier, later])
+        variables = dict(earlier.variables)
+        for name in names:
+            cells = np.asarray(_OPERATIONS[self.how](variables[name].values, later.variables[name].values))
+            is_complete = types[name].kind in "biu" and not np.isnan(cells).any()
+            variables[name] = variables[name].copy(data=cells.astype(types[name]) if is_complete else cells)
+        return dataclasses.replace(earlier, variables=variables)
+
+    def _merged_by_function(self, earlier: Returned, later: Returned) -> Returned:
+        combine: Callable = self.how
+        found = Returned.of(combine(earlier.as_xarray(), later.as_xarray()), "`combine`").variables
+        variables = {}
+        for name, before in earlier.variables.items():
+            if not self.is_combined(name) and not self._layout.is_growing(name):
+                variables[name] = before
+            elif name in found and set(found[name].dims) == set(before.dims) and all(
+                    found[name].sizes[dim] == before.sizes[dim] for dim in set(before.dims) - self._layout.growing):
+                variables[name] = found[name].transpose(*before.dims).copy(deep=False)
+                variables[name].attrs = before.attrs
+            else:
+                raise BadInput(f"`combine` must keep the variables and sizes that it is given, but changed "
+                               f"{called(name)}")
+        return dataclasses.replace(earlier, variables=variables)
+
+    def aligned(self, parts: Sequence[Returned]) -> Sequence[Returned]:
+        """With all the labels that any of them has, and NaN where one had none."""
+        import xarray
+
+        def is_like_first(part: Returned, name: Hashable) -> bool:
+            first, own = parts[0].variables[name], part.variables[name]
+            return bool(first.equals(own)) if name in self._layout.constant else all(
+                first.sizes[dim] == own.sizes[dim] for dim in self._layout.growing.intersection(first.dims))
+
+        if all(is_like_first(part, name) for name in filter(self._layout.is_growing, parts[0].variables)
+               for part in parts[1:]):
+            return parts
+        try:
+            objects = xarray.align(*(part.as_xarray() for part in parts), join="outer", exclude=self._layout.free)
+        except ValueError as error:
+            raise BadInput(f"the blocks' results cannot be aligned by their labels: {error}") from None
+        return [dataclasses.replace(part, variables=Returned.of(one).variables) for part, one in zip(parts, objects)]

@@ -1,0 +1,103 @@
+"""Evaluates a lazy DataArray or Dataset, and writes it in the chunks that are asked for."""
+
+import itertools
+import os
+from collections.abc import Hashable, Mapping
+from typing import Any
+
+from .._errors import BadInput
+from .._fingerprint._arguments import library_call
+from .._writing import _encoding
+from . import _appending
+from ._computation import Computation
+from ._compute_blocks import named_chunks
+
+_CHUNK_KEYS = "chunks", "chunksizes"
+_COMPRESSION_KEYS = "zlib", "complevel", "shuffle"  # every output is compressed anyway
+
+
+@library_call
+def compute(lazy: Any, output: str | os.PathLike | None = None, chunks: Mapping[Hashable, int] | None = None, *,
+            append_dim: Hashable | None = None, encoding: Mapping[Hashable, Any] | None = None, **options: Any) -> Any:
+    """Evaluates a lazy DataArray or Dataset, as its `.compute()` or `.to_zarr()` would. This is also how to rechunk.
+
+    The job reads its input once, also if several variables share it. A reduction that the blocks would share, such
+    as the mean in `sst - sst.mean("time")`, is computed by the script beforehand, which is one more reading. For a
+    large input, compute that with `reduce`.
+
+    Args:
+        lazy: a DataArray or a Dataset, as it was opened or after any arithmetic.
+        output: a .zarr or .nc path. Without one, the result must fit in the script's memory.
+        chunks: exact lengths of the output's chunks, with -1 for all of a dimension. As in xarray, the other
+            dimensions keep their chunks of Dask, or are whole; unless a chunk would then be too large for `memory`.
+        append_dim: the dimension along which `lazy` follows what an earlier call wrote to `output`. The output keeps
+            its chunks and its encoding. It is written anew, so that it changes completely or not at all.
+        encoding: for each variable's name, some of `dtype`, `scale_factor`, `add_offset`, `_FillValue` and `chunks`,
+            as in xarray; and for a coordinate of dates, `units` and `calendar`. A DataArray needs no name here.
+            Every output is compressed, so `zlib`, `complevel` and `shuffle` change nothing.
+        options: run options, such as `machines=3` or `memory="4G"`.
+
+    Returns:
+        The same DataArray or Dataset, in memory; or with an `output`, all that it now holds, lazily.
+
+    Example:
+        >>> import blockwork as bw, xarray as xr
+        >>> sst = xr.DataArray([[20., 22., 27.], [21., 30., 25.]], dims=("time", "lon")).chunk(time=1)
+        >>> bw.compute(sst + 273.15, "kelvin.zarr", chunks={"time": -1, "lon": 2}).encoding["chunks"]
+        (2, 2)
+    """
+    import xarray
+
+    if not isinstance(lazy, (xarray.DataArray, xarray.Dataset)):
+        raise BadInput(f"compute takes a DataArray or a Dataset of xarray, and not a {type(lazy).__name__}")
+    for argument, value in dict(chunks=chunks, append_dim=append_dim, encoding=encoding).items():
+        if value and output is None:
+            raise BadInput(f"`{argument}` describes a file: give an `output` too")
+    if not isinstance(encoding := encoding or {}, Mapping):
+        raise BadInput(f"`encoding` must be a dict, as in {{'sst': {{'dtype': 'float32'}}}}, and not {encoding!r}")
+    if isinstance(lazy, xarray.Dataset):
+        return _compute_dataset(lazy, output, chunks, append_dim, encoding, options)
+    taken = {*lazy.coords, *lazy.dims}
+    name = next(name for name in itertools.chain([lazy.name], (f"result{'_' * n}" for n in itertools.count()))
+                if name is not None and name not in taken)
+    if not all(isinstance(one, Mapping) for one in encoding.values()):
+        encoding = {name: encoding}
+    result = _compute_dataset(lazy.to_dataset(name=name), output, chunks, append_dim, encoding, options)[name]
+    result.name = lazy.name
+    return result
+
+
+def _compute_dataset(dataset: Any, output: Any, chunks: Any, append_dim: Hashable | None,
+                     encoding: Mapping[Hashable, Any], options: Mapping[str, Any]) -> Any:
+    if append_dim is not None and (earlier := _appending.earlier_output(output, dataset, append_dim)) is not None:
+        dataset = _appending.joined(earlier, dataset, append_dim, output)
+        chunks = chunks or _appending.chunks_of(earlier)
+        named = named_chunks(chunks, dict(dataset.sizes))
+        packings = _appending.encoding_of(earlier) | _checked_encoding(encoding, dataset, {})
+        return Computation(dataset, named, packings, options, replaces_input=True).run(output)
+    named = named_chunks(chunks, dict(dataset.sizes))
+    return Computation(dataset, named, _checked_encoding(encoding, dataset, named), options).run(output)
+
+
+def _checked_encoding(encoding: Mapping[Hashable, Any], dataset: Any,
+                      named: dict[Hashable, int]) -> dict[Hashable, dict[str, Any]]:
+    """What it says about values. What it says about chunks is added to `named`."""
+    checked = {}
+    for name, given in encoding.items():
+        if name not in dataset.variables or not isinstance(given, Mapping):
+            raise BadInput(f"`encoding` takes a dict for each of some variables, and not {given!r} for {name!r}; "
+                           f"choose from: {', '.join(map(str, dataset.variables))}")
+        variable = dataset.variables[name]
+        of_dates = ("units", "calendar") if name in dataset.coords and variable.dtype.kind in "MmO" else ()
+        if unknown := given.keys() - {*_encoding.KEYS, *of_dates, *_CHUNK_KEYS, *_COMPRESSION_KEYS}:
+            raise BadInput(f"the encoding of {name} cannot have {min(unknown)!r}; choose from: "
+                           f"{', '.join([*_encoding.KEYS, *of_dates, 'chunks'])}")
+        for lengths in (given[key] for key in _CHUNK_KEYS if given.get(key) and name not in dataset.coords):
+            if not isinstance(lengths, (list, tuple)) or len(lengths) != variable.ndim:
+                raise BadInput(f"the chunks of {name} need a length for each of {variable.dims}, and not {lengths!r}")
+            for dim, length in named_chunks(dict(zip(variable.dims, lengths)), dict(dataset.sizes)).items():
+                if named.setdefault(dim, length) != length:
+                    raise BadInput(f"chunks along {dim} cannot have both {named[dim]} and {length} cells: give one")
+        if of_values := {key: given[key] for key in (*_encoding.KEYS, *of_dates) if key in given}:
+            checked[name] = of_values
+    return checked

@@ -1,0 +1,121 @@
+"""Tries the function of `apply` in the script, to learn what it returns. Every block is then compared with that."""
+
+import contextlib
+import math
+import warnings
+from collections.abc import Callable, Hashable, Sequence
+
+import numpy as np
+
+from .._errors import BadInput, describe
+from .._writing._dataset_output import Box, divide_up
+from ._division import Division
+from ._operands import Cutout, Operands
+from ._returned_block import Returned, without_halo
+
+_SAMPLE_LENGTH = 8
+_SAMPLE_CELLS = 1 << 17
+_SAMPLE_INFLATED_CELLS = 1 << 21
+
+
+class BlockFunction:
+    """The analyst's function, as it is called for a box."""
+
+    def __init__(self, func: Callable, operands: Operands, division: Division) -> None:
+        self.func, self.operands, self.division = func, operands, division
+
+    def __call__(self, cutout: Cutout, box: Box, labels: str = "continued") -> Returned:
+        """The function gets copies, with the halo. That is cut off its result. `labels` is as for `Operands`."""
+        wide = self.operands.with_halo(box)
+        returned = Returned.of(self.func(*self.operands.labelled(self.operands.copies(cutout, wide), wide, labels)))
+        # Copies, since the function may return the same buffer each time.
+        returned.variables = {
+            name: one if name in returned.coords and one.chunks is None else one.compute(scheduler="synchronous").copy()
+            for name, one in without_halo(returned.variables, wide, box, self.division.free).items()}
+        return returned
+
+
+class Trial:
+    """On a small sample; or on a real block, if the function fails on that. It may need a certain size, say.
+
+    Attributes:
+        returned: what the function has made of `box`, whose cells are in `cutout`.
+        lengths: those of the job's blocks.
+    """
+
+    def __init__(self, function: BlockFunction, is_combined: bool) -> None:
+        self._function, self._operands, self._division = function, function.operands, function.division
+        self._sizes = self._operands.fields.sizes
+        with warnings.catch_warnings(action="ignore"):  # of empty slices and the like, which only a sample has
+            if is_combined and self._division.undecided:
+                self._free_what_the_result_lacks()
+            self.lengths = self._division.lengths()
+            try:
+                self.cutout, self.box = self._small_sample(self._division.free)
+                self.returned = function(self.cutout, self.box)
+            except Exception:
+                self.cutout, self.box = self._middle_block()
+                self.returned = self._try_a_block()
+
+    def _free_what_the_result_lacks(self) -> None:
+        """A function may need all of the dimensions that it keeps, so it is given more of them if it fails."""
+        division = self._division
+        for cut in [division.undecided, *([dim] for dim in division.undecided)]:
+            whole_cells = math.prod(size for dim, size in self._sizes.items() if dim not in [*division.free, *cut])
+            with contextlib.suppress(Exception):
+                if whole_cells <= 16 * _SAMPLE_INFLATED_CELLS:
+                    data = self._function(*self._small_sample([*division.free, *cut])).data().values()
+                    return division.add_free(dim for dim in cut if not any(dim in one.dims for one in data))
+
+    def _try_a_block(self) -> Returned:
+        try:
+            return self._function(self.cutout, self.box)
+        except BadInput:
+            raise
+        except Exception as error:
+            raise BadInput("the function of apply failed in a trial on one block: "
+                           f"{describe(error, error.__traceback__)}") from error
+
+    def derive_labels(self) -> None:
+        """Blocks cannot write text, such as each day's season. A sample that spans its dimension gives all of it."""
+        free = self._division.free
+        whole_cells = math.prod(size for dim, size in self._sizes.items() if dim not in free)
+        for name, variable in self.returned.variables.items():
+            dims = variable.dims
+            if (name not in self.returned.coords or variable.dtype.kind in "biufcmM" or len(dims) != 1
+                    or dims[0] not in free or getattr(self._operands.variable_named(name)[1], "dims", None) == dims):
+                continue
+            if whole_cells * self._sizes[dims[0]] <= 16 * _SAMPLE_INFLATED_CELLS:
+                with contextlib.suppress(Exception), warnings.catch_warnings(action="ignore"):  # the output refuses it
+                    sample = self._small_sample([dim for dim in free if dim != dims[0]])
+                    self._operands.derived[name] = self._function(*sample).variables[name]
+
+    def _middle_block(self) -> tuple[Cutout, Box]:
+        box = {dim: range(size)[first:first + self.lengths[dim]] for dim, size in self._sizes.items()
+               for first in [(size - 1) // 2 // self.lengths[dim] * self.lengths[dim]]}
+        return self._operands.read(self._operands.with_halo(box)), box
+
+    def _small_sample(self, cut: Sequence[Hashable]) -> tuple[Cutout, Box]:
+        """A few places' time series lie in every map, so a sample repeats the values of a few chunks."""
+        sizes, chunks, operands = self._sizes, self._division.input_chunks, self._operands
+        lengths = sizes | {dim: min(sizes[dim], _SAMPLE_LENGTH) for dim in cut}
+        while math.prod(lengths.values()) > _SAMPLE_CELLS and (long := [dim for dim in cut if lengths[dim] > 2]):
+            longest = max(long, key=lengths.__getitem__)
+            lengths[longest] = divide_up(lengths[longest], 2)
+        box = {dim: range(first := (sizes[dim] - length) // 2, first + length) for dim, length in lengths.items()}
+        wide = operands.with_halo(box)
+        counts = {dim: divide_up(len(along), chunks[dim]) for dim, along in wide.items()}
+        limit = max(_SAMPLE_INFLATED_CELLS, 4 * math.prod(map(len, wide.values())))
+        while cut and max(counts.values()) > 3 and math.prod([*counts.values(), *chunks.values()]) > limit:
+            most = max(counts, key=counts.__getitem__)
+            counts[most] = divide_up(counts[most], 2)
+        read = {dim: along[(len(along) - length) // 2:][:length] for dim, along in wide.items()
+                for length in [min(counts[dim] * chunks[dim], len(along))]}
+        arrays = {}
+        for key, source in operands.sources.items():
+            is_repeated = set(source.dims) & set(cut)
+            arrays[key] = operands.read_one(key, read if is_repeated else wide)
+            for axis, dim in enumerate(source.dims if is_repeated else ()):
+                if dim in read and read[dim] != wide[dim]:
+                    arrays[key] = arrays[key].take(np.arange(len(wide[dim])), axis, mode="wrap")
+        return Cutout(wide, arrays), box
