@@ -11,6 +11,7 @@
 #include <charconv>
 
 #include "arguments/arguments.hpp"
+#include "census/append/appender.hpp"
 #include "census/atlas_options.hpp"
 #include "census/input/input.hpp"
 #include "census/input/measured.hpp"
@@ -112,6 +113,7 @@ struct Request {
   std::optional<std::string> blocks;
   LayoutRequest layout;
   std::string catalog;
+  bool append = false;
   std::optional<std::string> labels;
   std::optional<std::string> map;
   Criteria criteria;
@@ -125,6 +127,11 @@ struct Request {
     app.add_option("--copy-of", originals)->allow_extra_args(false)->group("");
     app.add_option("-o,--output", catalog, "the catalog to write: .csv, .parquet, .nc or .zarr")
         ->required();
+    // It is off because a run replaces its outputs. Give it when the record has grown, and the job
+    // costs only the new snapshots (journal/appending.md).
+    app.add_flag(
+        "--append", append,
+        "extend the outputs; the files are the whole record, or begin at their last snapshot");
     // Labels are off because most runs need only the catalog, and a Zarr store of them added 17% to
     // 26% to a census. Ask for them to work on the eddies' cells (journal/census-labels.md).
     app.add_option("--labels", labels, "a .nc or .zarr file with the id of each cell's eddy");
@@ -155,7 +162,8 @@ struct Request {
     require(!synthetic || !(input.describes_grid() || input.leading || input.units),
             "--ssh, --x, --stagger, --components, --mask, --leading and --units are for files, not "
             "for --synthetic");
-    require(!synthetic || select.empty(), "--select is for files; write them with blockwork synth");
+    require(!synthetic || (select.empty() && !append),
+            "--select and --append are for files; write them with blockwork synth");
     require(!map || map->ends_with(".png"), "the name of the --map must end in .png");
     for (const std::string& name : input.measure) {
       require(std::ranges::count(input.measure, name) == 1,
@@ -180,13 +188,15 @@ struct Request {
     return all;
   }
 
-  bw::Selection selection() const {
-    return select.empty() ? bw::Selection()
-                          : bw::Selection::parse(fmt::format("{}", fmt::join(select, ",")));
+  bw::Selection selection(Appender& appender) const {
+    bw::Selection part;
+    if (!select.empty()) part = bw::Selection::parse(fmt::format("{}", fmt::join(select, ",")));
+    part.snapshots_to_skip = std::bind_front(&Appender::snapshots_to_skip, &appender);
+    return part;
   }
 
-  Input open(Headers headers) const {
-    if (!synthetic) return open_input(files, input, headers, selection());
+  Input open(Headers headers, Appender& appender) const {
+    if (!synthetic) return open_input(files, input, headers, selection(appender));
     Input made{make_synthetic(parse_shape(*synthetic, "--synthetic"), seed), input.zero_is_land};
     made.source->measured = measured_velocities(input.measure);
     return made;
@@ -194,9 +204,10 @@ struct Request {
 };
 
 Outputs declare_outputs(const OutputPaths& paths, const CensusConfig& config,
-                        const std::optional<Python>& python) {
+                        const std::optional<Python>& python, std::int64_t first_snapshot) {
   Source& source = config.source;
-  Outputs outputs{declare_catalog(paths.catalog, source.axes(), source.measured), paths.labels};
+  Outputs outputs{declare_catalog(paths.catalog, source.axes(), source.measured, first_snapshot),
+                  paths.labels};
   if (paths.links) outputs.links = declare_links(*paths.links);
   if (paths.map && python) {
     outputs.map = declare_map(*paths.map, *python, source, config.criteria.zero_is_land);
@@ -219,7 +230,8 @@ void run(Request& request, bw::RunOptions options, Headers headers) {
   const std::vector<OutputPaths> paths = request.paths();
   const std::optional<Python> python =
       request.map ? std::optional(Python::with_matplotlib()) : std::nullopt;
-  const Input input = request.open(headers);
+  Appender appender(request.append, paths, request.criteria, request.input);
+  const Input input = request.open(headers, appender);
   const std::unique_ptr<Source>& source = input.source;
   request.criteria.zero_is_land = input.zero_is_land;
   std::ranges::copy(input.announcements, std::back_inserter(options.announcements));
@@ -233,7 +245,10 @@ void run(Request& request, bw::RunOptions options, Headers headers) {
 
   std::vector<Outputs> outputs;
   outputs.reserve(paths.size());
-  for (const OutputPaths& one : paths) outputs.push_back(declare_outputs(one, config, python));
+  for (const OutputPaths& one : paths) {
+    outputs.push_back(declare_outputs(one, config, python, appender.first_snapshot()));
+    if (!request.synthetic) appender.prepare(outputs.back(), outputs.size() - 1, input);
+  }
   run_census_plan(config, outputs, std::move(options), [&](bw::Result& result) {
     std::int64_t eddies = 0;
     for (const Outputs& one : outputs) eddies += one.catalog.row_count();

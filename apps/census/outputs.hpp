@@ -1,9 +1,11 @@
 #pragma once
 
 #include <blockwork/algorithms/label_links.hpp>
+#include <blockwork/detail/appending.hpp>
 #include <blockwork/detail/tail_file.hpp>
 #include <blockwork/io/table.hpp>
 
+#include "census/append/sequel.hpp"
 #include "census/catalog.hpp"
 
 namespace census {
@@ -14,6 +16,8 @@ struct Outputs {
   std::optional<std::string> labels{};  // the path
   std::optional<bw::TableOutput<bw::LabelLink>> links{};
   std::optional<bw::detail::TailFile> map{};
+  Sequel sequel{};  // these two are set by an Appender
+  bw::detail::Succession succession_of_labels{};
 };
 
 }  // namespace census

@@ -39,7 +39,7 @@ std::int64_t stored_cells(const ModelGrid& model, Axis axis) {
   return (axis == y_axis ? model.fields.front() : model.fields.back()).values.shape()[axis];
 }
 
-void cut_snapshots(IndexRange range, const ModelOptions& options, ModelGrid& model) {
+void cut_snapshots(IndexRange range, ModelGrid& model) {
   ModelAxes& axes = model.axes;
   if (range.count == axes.snapshots) return;
   // The times of a long record may only be presumed, and are verified as its files are read. Those
@@ -52,7 +52,6 @@ void cut_snapshots(IndexRange range, const ModelOptions& options, ModelGrid& mod
   axes.snapshots = range.count;
   cut_list(axes.time.values, range);
   cut_list(axes.dates, range);
-  if (!options.ignore_dates) axes.time_gaps = gaps_in_time(axes.time.values, axes.time.units);
 }
 
 // Of cells that go across the seam, in a grid whose first column is `first_column` in the files.
@@ -154,10 +153,16 @@ void cut_maps(const Selection& selection, const GridPoints& points, const Coordi
 }  // namespace
 
 void cut_time(const Selection& selection, const ModelOptions& options, ModelGrid& model) {
-  cut_snapshots(selected_range(selection, time_axis, model.axes), options, model);
+  ModelAxes& axes = model.axes;
+  cut_snapshots(selected_range(selection, time_axis, axes), model);
+  if (selection.ranges[time_axis] && !options.ignore_dates) {
+    axes.time_gaps = gaps_in_time(axes.time.values, axes.time.units);
+  }
   if (!selection.snapshots_to_skip) return;
-  const std::int64_t skipped = selection.snapshots_to_skip(model.axes);
-  cut_snapshots({skipped, model.axes.snapshots - skipped}, options, model);
+  const std::int64_t skipped = selection.snapshots_to_skip(axes);
+  cut_snapshots({skipped, axes.snapshots - skipped}, model);
+  std::erase_if(axes.time_gaps, [&](std::int64_t snapshot) { return snapshot <= skipped; });
+  for (std::int64_t& snapshot : axes.time_gaps) snapshot -= skipped;
 }
 
 bool cut_space(const Selection& selection, const GridPoints& points, ModelGrid& model) {

@@ -143,6 +143,13 @@ std::optional<io::Conversion> io::time_conversion(const TimeUnits& from, const T
   return Conversion{old->unit_seconds / wanted->unit_seconds, shift / wanted->unit_seconds};
 }
 
+bool convert_times(std::span<double> times, const std::string& units, const std::string& calendar,
+                   const std::string& new_units, const std::string& new_calendar) {
+  const auto convert = io::time_conversion({units, calendar}, {new_units, new_calendar});
+  if (convert) std::ranges::transform(times, times.begin(), *convert);
+  return convert.has_value();
+}
+
 std::optional<std::string> format_date(double value, const std::string& units,
                                        const std::string& calendar) {
   const std::optional<TimeOrigin> epoch = parse_epoch(units, calendar);

@@ -16,8 +16,11 @@ Input input_of(const bw::Dataset& dataset, ModelGrid model, const bw::ModelOptio
   std::ranges::copy(model.warnings, std::back_inserter(input.announcements));
   for (const ModelField& field : model.fields)
     input.velocities += fmt::format("{}*{:g} ", field.name, field.scale);
-  input.velocities += fmt::format("stagger {} components {}", static_cast<int>(model.stagger),
-                                  static_cast<int>(model.components));
+  constexpr std::array staggers{"none", "after", "before"};
+  constexpr std::array components{"grid", "east", "falling-rows", "falling-columns"};
+  input.velocities +=
+      fmt::format("--stagger={} --components={}", staggers[static_cast<int>(model.stagger)],
+                  components[static_cast<int>(model.components)]);
   // A made-up ocean has no real dates, and so gives the same catalog as --synthetic.
   for (const bw::DataFile& file : dataset.files_with(model.fields[0].name)) {
     const auto source = file.attributes().find("source");

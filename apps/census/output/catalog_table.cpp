@@ -46,7 +46,8 @@ void add_time(bw::TableOutput<Row>& table, const Axes& axes) {
 }  // namespace
 
 bw::TableOutput<Row> declare_catalog(const std::string& path, const Axes& axes,
-                                     std::span<const MeasuredField> measured) {
+                                     std::span<const MeasuredField> measured,
+                                     std::int64_t first_snapshot) {
   bw::TableOutput<Row> table(path, "eddy",
                              as_text({{"Conventions", "CF-1.9"},
                                       {"featureType", "point"},
@@ -69,11 +70,12 @@ bw::TableOutput<Row> declare_catalog(const std::string& path, const Axes& axes,
   const auto rotation_of = [](const Row& row) {
     return static_cast<std::int8_t>(row.eddy.rotation);
   };
+  const auto snapshot_of = [=](const Row& row) { return first_snapshot + row.snapshot; };
   const auto cells_of = [](const Row& row) { return row.eddy.cells; };
 
   table.column("id", &Row::id, measure("lowest C-order index into (time, depth, y, x)", ""));
   table.column("track", &Row::track, measure("id of the first eddy of the track", ""));
-  table.column("snapshot", &Row::snapshot, measure("index along time", ""));
+  table.column("snapshot", snapshot_of, measure("index along time", ""));
   table.column("rotation", rotation_of, measure("sign of the vorticity", "1"));
   table.column("polarity", polarity_of, polarity);
   table.column("cells", cells_of, measure("number of cells", "1"));

@@ -10,6 +10,7 @@ namespace census {
 // The catalog's columns, for the format that `path` ends in: a CSV as census.md defines it, or CF
 // point data. Throws bw::BadInput.
 bw::TableOutput<Row> declare_catalog(const std::string& path, const Axes& axes,
-                                     std::span<const MeasuredField> measured = {});
+                                     std::span<const MeasuredField> measured = {},
+                                     std::int64_t first_snapshot = 0);
 
 }  // namespace census

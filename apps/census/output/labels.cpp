@@ -13,7 +13,7 @@ namespace {
 std::vector<std::int64_t> indices(std::int64_t first, const Coordinate& axis) {
   if (!axis.places.empty()) return axis.places;
   std::vector<std::int64_t> values(axis.values.size());
-  std::iota(values.begin(), values.end(), first);
+  std::iota(values.begin(), values.end(), first + axis.cut_off);
   return values;
 }
 

@@ -25,10 +25,8 @@ struct Selection {
   std::array<std::optional<Range>, 4> ranges{};  // along time, depth, y and x
 
   // If set, it is given the times in their range, and returns how many more snapshots to leave out
-  // at the start.
-  std::function<std::int64_t(const ModelAxes&)> snapshots_to_skip{};
-
-  bool cuts_time() const { return ranges[0] || snapshots_to_skip; }
+  // at the start. It may restate the times and their gaps, as those of a longer record.
+  std::function<std::int64_t(ModelAxes&)> snapshots_to_skip{};
 };
 
 }  // namespace bw

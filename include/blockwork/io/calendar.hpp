@@ -24,6 +24,11 @@ std::optional<std::string> format_date(double value, const std::string& units,
 // nothing unless the date is a Gregorian one, which in the standard calendar it is from 1582-10-15.
 std::optional<std::int64_t> timestamp_of(const std::string& date, const std::string& calendar);
 
+// Converts times to other units, as for files that are joined. Returns false, and changes nothing,
+// if the calendars count different days, or if the units differ and either of them names no dates.
+bool convert_times(std::span<double> times, const std::string& units, const std::string& calendar,
+                   const std::string& new_units, const std::string& new_calendar);
+
 // The snapshots that follow a gap, before which every track ends. A gap is a step of over five
 // times the median of the (up to nine) steps before it, so later snapshots never change the answer.
 // Times may rise or fall. Steps of 0, to or from NaN, or against the first step are passed over.

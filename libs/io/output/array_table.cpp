@@ -7,6 +7,7 @@
 #include "io/output/array_writer.hpp"
 #include "io/output/chunked_table_writer.hpp"
 #include "io/output/compression.hpp"
+#include "io/output/earlier_arrays.hpp"
 #include "io/output/row_router.hpp"
 #include "io/output/table_base.hpp"
 
@@ -27,12 +28,22 @@ Bytes make_chunk(Format format, std::span<const RowSlice> slices, std::size_t co
 
 class ColumnSink final : public ChunkSink {
  public:
-  ColumnSink(TableBase& table, std::string attempt, DatasetDescription description)
-      : table_(table), attempt_(std::move(attempt)), description_(std::move(description)) {}
+  ColumnSink(TableBase& table, std::string attempt, DatasetDescription description,
+             std::int64_t kept_chunks)
+      : table_(table),
+        attempt_(std::move(attempt)),
+        description_(std::move(description)),
+        kept_chunks_(kept_chunks) {}
 
   void begin(std::int64_t chunk_rows) override {
     for (ArrayDescription& column : description_.arrays) column.chunk = {chunk_rows};
     arrays_ = open_array_writer(table_.destination(), attempt_, description_);
+    std::vector<std::pair<std::size_t, Shape>> kept;
+    for (std::size_t column = 0; column < description_.arrays.size(); ++column) {
+      for (std::int64_t chunk = 0; chunk < kept_chunks_; ++chunk)
+        kept.emplace_back(column, Shape{chunk});
+    }
+    if (!kept.empty()) arrays_->keep_chunks(kept);
   }
 
   void take(const FinishedChunk& chunk, const std::vector<Part>& parts, TaskPool& pool) override {
@@ -63,6 +74,7 @@ class ColumnSink final : public ChunkSink {
   TableBase& table_;
   const std::string attempt_;
   DatasetDescription description_;
+  const std::int64_t kept_chunks_;
   std::unique_ptr<ArrayWriter> arrays_;
 };
 
@@ -105,11 +117,39 @@ class ArrayTable final : public TableBase {
   }
 
   std::unique_ptr<OutputWriter> open(const std::string& attempt) override {
-    return open_chunked_table_writer(destination(), max_chunk_rows,
-                                     std::make_unique<ColumnSink>(*this, attempt, description_));
+    if (destination().succession().kept == 0) return open_after(attempt, 0);
+    std::unique_ptr<OutputWriter> writer;
+    copy_earlier_output(destination(), [&] { writer = open_with_kept_rows(attempt); });
+    return writer;
   }
 
  private:
+  std::unique_ptr<OutputWriter> open_after(const std::string& attempt, std::int64_t kept_chunks) {
+    return open_chunked_table_writer(
+        destination(), max_chunk_rows,
+        std::make_unique<ColumnSink>(*this, attempt, description_, kept_chunks), kept_chunks);
+  }
+
+  // A store keeps its full chunks as they are. The other rows are written like new ones.
+  std::unique_ptr<OutputWriter> open_with_kept_rows(const std::string& attempt) {
+    const EarlierArrays earlier(destination());
+    const std::int64_t rows = destination().succession().kept;
+    const std::int64_t chunks = destination().format() == Format::zarr ? rows / max_chunk_rows : 0;
+    std::unique_ptr<OutputWriter> writer = open_after(attempt, chunks);
+    for (std::int64_t first = chunks * max_chunk_rows; first < rows; first += max_chunk_rows) {
+      const std::int64_t end = std::min(rows, first + max_chunk_rows);
+      std::vector<Bytes> values;
+      std::vector<const void*> starts;
+      for (const ArrayDescription& column : description_.arrays) {
+        values.push_back(earlier.values(column, first, end));
+        starts.push_back(values.back().data());
+      }
+      encode(starts, end - first, [&](const Bytes& piece) { writer->write(piece); });
+    }
+    writer->catch_up();
+    return writer;
+  }
+
   Bytes finish(std::span<const RowSlice> slices) const {
     std::vector<Bytes> chunks;
     for (const ArrayDescription& column : description_.arrays) {

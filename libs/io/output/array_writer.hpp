@@ -35,6 +35,11 @@ class ArrayWriter {
 
   // `position` counts chunks along each axis. Threads may call it at once.
   virtual void write_chunk(std::size_t array, const Shape& position, const Part& encoded) = 0;
+  // Only for Zarr, and at most once: takes over these chunks from the earlier store.
+  virtual void keep_chunks(
+      std::span<const std::pair<std::size_t, Shape>> /*arrays_and_positions*/) {
+    BW_REQUIRE(false);
+  }
 
   // As that of DraftWriter. `rows` is the length of a table, and means nothing otherwise.
   virtual Draft& complete(std::int64_t rows) = 0;

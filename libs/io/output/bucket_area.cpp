@@ -219,7 +219,8 @@ class BucketArea final : public StagingArea {
         .is_empty = file->bytes == 0,
         .is_intact = [this, file](Scrutiny how) { return is_intact(destination_, *file, how); },
         .stamp = file->etag,
-        .version = file->etag};
+        .version = file->etag,
+        .note = [file] { return note_of(*file); }};
   }
 
   std::optional<Occupant> occupying_store() const {

@@ -13,6 +13,7 @@
 #include "io/output/range_cutter.hpp"
 #include "io/output/row_router.hpp"
 #include "io/output/table_base.hpp"
+#include "io/tables/stored_table.hpp"
 
 namespace bw::io {
 namespace {
@@ -58,7 +59,9 @@ class UnnumberedWriter final : public DraftWriter {
  public:
   UnnumberedWriter(TableBase& table, const std::string& attempt, const std::string& header)
       : table_(table), draft_(table.destination().area().open(attempt)) {
-    file_.append({Bytes::copy_of(header)});
+    if (lines_ == 0) file_.append({Bytes::copy_of(header)});
+    copy_earlier_output(table.destination(),
+                        [&] { file_.keep(bytes_of_csv_rows(table.path(), lines_)); });
   }
 
   void write(const Bytes& piece) override {
@@ -82,7 +85,7 @@ class UnnumberedWriter final : public DraftWriter {
   TableBase& table_;
   const std::unique_ptr<Draft> draft_;
   RangeCutter file_{table_.destination(), *draft_};
-  std::int64_t lines_ = 0;
+  std::int64_t lines_ = table_.destination().succession().kept;
 };
 
 // A job numbers all of its pieces or none, so the first tells which writer is needed.

@@ -72,5 +72,6 @@ class BucketDraft : public Draft {
   fs::path local_;
   bool is_sealed_ = false;
 };
+std::string note_of(const objects::Object& file);  // of a CSV; see succession.hpp
 
 }  // namespace bw::io

@@ -36,6 +36,13 @@ std::optional<Part> BucketJoiner::join(std::span<const Slice> slices) try {
   return std::nullopt;
 }
 
+std::optional<Part> BucketJoiner::copy(const objects::Object& object, std::int64_t offset,
+                                       std::int64_t size) const {
+  const auto [made, md5] = upload(std::array{Source{object, offset, size}});
+  if (md5 == Hash()) return std::nullopt;
+  return Part{{}, made.url.substr(area_.size()), 0, static_cast<std::uint64_t>(size), md5};
+}
+
 std::optional<std::vector<BucketJoiner::Source>> BucketJoiner::sources_of(
     std::span<const Slice> slices) const {
   std::vector<Source> sources;

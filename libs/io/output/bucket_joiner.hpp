@@ -21,6 +21,9 @@ class BucketJoiner {
   // Gives nothing unless the store's ETags confirm every staged part. Threads may call it at once,
   // and each needs one connection.
   std::optional<Part> join(std::span<const Slice> slices);
+  // The same for a range of any object.
+  std::optional<Part> copy(const objects::Object& object, std::int64_t offset,
+                           std::int64_t size) const;
 
  private:
   // A range of an object, or else some bytes.

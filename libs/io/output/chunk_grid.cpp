@@ -118,6 +118,15 @@ void ChunkGrid::join_chunks(std::int64_t max_chunk_cells) {
   }
 }
 
+void ChunkGrid::set_chunk_shape(const Coords& shape) {
+  chunk_ = shape;
+  has_shared_chunks_ = false;
+  for (int axis = 0; axis < chunk_.size(); ++axis) {
+    counts_[axis] = divide_up(decomposition_.grid().cells[axis], chunk_[axis]);
+    has_shared_chunks_ |= common_length(decomposition_, axis) % chunk_[axis] != 0;
+  }
+}
+
 Coords ChunkGrid::position(std::int64_t chunk) const {
   Coords position = counts_;
   for (int axis = counts_.size() - 1; axis >= 0; chunk /= counts_[axis--]) {

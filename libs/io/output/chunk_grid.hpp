@@ -18,6 +18,8 @@ class ChunkGrid {
 
   // Makes each chunk span as many whole chunks of the present shape as that limit allows.
   void join_chunks(std::int64_t max_chunk_cells);
+  // Any shape will do that has one position along the axis of the windows.
+  void set_chunk_shape(const Coords& shape);
 
   const Decomposition& decomposition() const { return decomposition_; }
   const Coords& chunk_shape() const { return chunk_; }

@@ -9,11 +9,14 @@ namespace {
 class ChunkedTableWriter final : public DraftWriter {
  public:
   ChunkedTableWriter(const Destination& destination, std::int64_t chunk_rows,
-                     std::unique_ptr<ChunkSink> sink)
+                     std::unique_ptr<ChunkSink> sink, std::int64_t kept_chunks)
       : destination_(destination),
         chunk_rows_(chunk_rows),
         sink_(std::move(sink)),
-        pool_(destination.writing_threads()) {}
+        pool_(destination.writing_threads()) {
+    count(0, kept_chunks * chunk_rows);
+    if (kept_chunks > 0) begun(chunk_rows);
+  }
 
   void write(const Bytes& bytes) override {
     Piece piece = open_piece(bytes);
@@ -104,8 +107,10 @@ class ChunkedTableWriter final : public DraftWriter {
 
 std::unique_ptr<OutputWriter> open_chunked_table_writer(const Destination& destination,
                                                         std::int64_t chunk_rows,
-                                                        std::unique_ptr<ChunkSink> sink) {
-  return std::make_unique<ChunkedTableWriter>(destination, chunk_rows, std::move(sink));
+                                                        std::unique_ptr<ChunkSink> sink,
+                                                        std::int64_t kept_chunks) {
+  return std::make_unique<ChunkedTableWriter>(destination, chunk_rows, std::move(sink),
+                                              kept_chunks);
 }
 
 }  // namespace bw::io

@@ -22,9 +22,10 @@ class ChunkSink {
   virtual Draft& complete(std::int64_t rows) = 0;
 };
 
-// The destination must outlive it.
+// The destination must outlive it. The sink itself sees to the first `kept_chunks`.
 std::unique_ptr<OutputWriter> open_chunked_table_writer(const Destination& destination,
                                                         std::int64_t chunk_rows,
-                                                        std::unique_ptr<ChunkSink> sink);
+                                                        std::unique_ptr<ChunkSink> sink,
+                                                        std::int64_t kept_chunks = 0);
 
 }  // namespace bw::io

@@ -11,6 +11,7 @@
 #include "io/output/netcdf_writer.hpp"
 #include "io/output/provenance.hpp"
 #include "io/output/replacing.hpp"
+#include "io/output/succession.hpp"
 #include "objects/url.hpp"
 
 namespace bw::io {
@@ -79,6 +80,7 @@ void Destination::prepare(const OutputContext& context) {
 Attributes Destination::with_provenance(Attributes attributes) const {
   attributes["blockwork"] = text_attribute("Blockwork output " + short_hash(area_->output_name()));
   for (auto& [name, text] : texts_of(provenance_)) attributes[name] = text_attribute(text);
+  if (!succession_.note.empty()) attributes[note_attribute] = text_attribute(succession_.note);
   return attributes;
 }
 

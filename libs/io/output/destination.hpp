@@ -3,6 +3,7 @@
 // Where an output goes, which job writes it, and the staging area that it has on the way there.
 
 #include <atomic>
+#include <blockwork/detail/appending.hpp>
 #include <blockwork/io/attributes.hpp>
 
 #include "io/output/staging_area.hpp"
@@ -39,6 +40,9 @@ class Destination {
   const Provenance& provenance() const { return provenance_; }
   const OutputContext& context() const { return context_; }
 
+  const detail::Succession& succession() const { return succession_; }
+  void set_succession(detail::Succession succession) { succession_ = std::move(succession); }
+
   // That of the Occupant which this job has published, once it has.
   const std::string& stamp() const { return stamp_; }
   void set_stamp(std::string stamp) const { stamp_ = std::move(stamp); }
@@ -63,6 +67,7 @@ class Destination {
   Format format_;
   Provenance provenance_;
   OutputContext context_;
+  detail::Succession succession_;
   std::unique_ptr<StagingArea> area_;
   mutable std::string stamp_;
   mutable std::string stamp_of_draft_;

@@ -5,6 +5,7 @@
 #include <blockwork/errors.hpp>
 
 #include "base/arithmetic.hpp"
+#include "io/output/earlier_arrays.hpp"
 
 namespace bw::io {
 namespace {
@@ -149,6 +150,18 @@ void FieldFile::check_size(const ArrayDescription& coordinate) const {
   }
 }
 
+// Chunks of one position let a later job go on from any of them.
+void FieldFile::set_succession(detail::Succession succession) {
+  StagedOutput::set_succession(std::move(succession));
+  if (!destination_.succession().replaced_stamp) return;
+  BW_REQUIRE(is_on_grid() && std::ssize(in_file(0, cells_)) == cells_.size());
+  Coords shape = destination_.succession().kept > 0
+                     ? EarlierArrays(destination_).chunk_shape(variables_.at(0).name)
+                     : chunks_.chunk_shape();
+  shape[0] = 1;
+  chunks_.set_chunk_shape(shape);
+}
+
 Bytes FieldFile::description() const {
   std::vector<Variable> variables = variables_;
   for (Variable& one : variables) one.attributes = without_remarks(one.attributes);
@@ -158,8 +171,9 @@ Bytes FieldFile::description() const {
                                    without_remarks(one.attributes), hash_of(one.values)));
   }
   std::ranges::sort(coordinates, {}, &Bytes::text);  // xarray lists them in no fixed order
-  return to_bytes(destination_.format(), cells_, chunks_.chunk_shape(), dimensions_, lengths_,
-                  records_, without_remarks(attributes_), variables, coordinates);
+  return with_succession(to_bytes(destination_.format(), cells_, chunks_.chunk_shape(), dimensions_,
+                                  lengths_, records_, without_remarks(attributes_), variables,
+                                  coordinates));
 }
 
 void FieldFile::check_for(const Provenance& provenance) {

@@ -62,6 +62,7 @@ class FieldFile final : public StagedOutput<Output> {
   // Fills in its shape. Its values are made by `values_of`, if that is given, when they are needed.
   void add_coordinate(ArrayDescription coordinate, std::function<Bytes()> values_of = {});
 
+  void set_succession(detail::Succession succession) override;
   Bytes description() const override;
   void check_for(const Provenance& provenance) override;
   std::unique_ptr<OutputWriter> open(const std::string& attempt) override;

@@ -5,6 +5,7 @@
 
 #include "base/task_pool.hpp"
 #include "io/output/draft_writer.hpp"
+#include "io/output/earlier_arrays.hpp"
 #include "io/output/field_file.hpp"
 
 namespace bw::io {
@@ -17,6 +18,8 @@ class FieldWriter final : public DraftWriter {
     for (std::size_t variable = 0; variable < layouts_.size(); ++variable) {
       is_written_.emplace_back(product(file.chunk_counts(variable)));
     }
+    copy_earlier_output(file.destination(),
+                        [&] { earlier_ = std::make_unique<EarlierArrays>(file.destination()); });
   }
 
   void write(const Bytes& bytes) override {
@@ -82,12 +85,18 @@ class FieldWriter final : public DraftWriter {
       if (!layout) return false;
       layouts.push_back(*layout);
     }
-    arrays_ = open_array_writer(file_.destination(), attempt_, file_.describe(layouts));
+    DatasetDescription dataset = file_.describe(layouts);
+    copy_earlier_output(file_.destination(), [&] { earlier_->lengthen(dataset); });
+    arrays_ = open_array_writer(file_.destination(), attempt_, dataset);
+    copy_earlier_output(file_.destination(),
+                        [&] { earlier_->write_kept_chunks(dataset, *arrays_); });
     return true;
   }
 
   void place(const FieldChunk& chunk, const Part& encoded) const {
-    arrays_->write_chunk(chunk.variable, position_of(chunk.variable, index_of(chunk)), encoded);
+    Shape position = position_of(chunk.variable, index_of(chunk));
+    if (earlier_) position.front() += file_.destination().succession().kept;
+    arrays_->write_chunk(chunk.variable, position, encoded);
   }
 
   [[noreturn]] void fail(std::size_t variable, std::int64_t index, std::string_view what) const {
@@ -109,6 +118,7 @@ class FieldWriter final : public DraftWriter {
   std::vector<std::optional<CellLayout>> layouts_;    // by variable
   std::vector<std::vector<bool>> is_written_;         // by variable, then by record and chunk
   std::vector<std::pair<FieldChunk, Part>> waiting_;  // for `arrays_` to be opened
+  std::unique_ptr<EarlierArrays> earlier_;            // if some of that is kept
   std::unique_ptr<ArrayWriter> arrays_;
   TaskPool pool_{file_.destination().writing_threads()};
 };

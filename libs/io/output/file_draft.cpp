@@ -20,6 +20,8 @@ namespace {
 
 constexpr std::int64_t max_buffered_bytes = 128 << 20;
 constexpr const char* label_header = "x-amz-meta-blockwork";
+constexpr const char* note_header = "x-amz-meta-blockwork-append";
+constexpr std::size_t max_note_bytes = 1500;  // S3 allows 2 KB for all of the metadata
 
 // A part of a CSV or a Parquet file is a whole number of its ranges.
 std::int64_t part_bytes_for(const Destination& destination, std::int64_t size,
@@ -40,6 +42,10 @@ void for_each_part(std::int64_t size, std::int64_t step,
 // S3's ETag for an upload is the MD5 of its parts' MD5s. So the listed ETag mostly confirms a seal.
 std::string label_for(const Destination& destination, Hash md5_of_parts) {
   return in_hex(seal_of(destination, {{"", md5_of_parts}}));
+}
+
+std::string label_of(const objects::Object& file) {
+  return objects::send_one({"HEAD", file.url}, {}).header(label_header);
 }
 
 Hash md5_of_parts(const std::map<std::size_t, Hash>& parts) {
@@ -65,20 +71,37 @@ class FileDraft final : public BucketDraft {
   }
 
   bool join_range(std::int64_t index, std::span<const Slice> slices) override {
-    std::optional<Part> joined = asking_the_store(destination_, [&] {
+    return make_range(index, [&] { return joiner_.join(slices); });
+  }
+
+  // The copy's ETag stands for its bytes, which it does if the earlier file's confirms its seal.
+  bool keep_range(std::int64_t index) override {
+    return make_range(index, [&]() -> std::optional<Part> {
+      std::call_once(has_found_kept_, [&] {
+        const std::optional<objects::Object> file = client_.head(destination_.path());
+        if (file && label_of(*file) == label_for(destination_, md5_in_etag(file->etag)))
+          kept_from_ = file;
+      });
+      return kept_from_ ? joiner_.copy(*kept_from_, index * range_bytes, range_bytes)
+                        : std::nullopt;
+    });
+  }
+
+ private:
+  bool make_range(std::int64_t index, const std::function<std::optional<Part>()>& make) {
+    std::optional<Part> made = asking_the_store(destination_, [&] {
       try {
-        return joiner_.join(slices);
+        return make();
       } catch (const objects::Refused&) {
         check_alive();  // since fencing aborts the joiner's uploads
         throw;
       }
     });
     const std::lock_guard lock(mutex_);
-    if (joined) ranges_[index] = *joined;
-    return joined.has_value();
+    if (made) ranges_[index] = *made;
+    return made.has_value();
   }
 
- private:
   void send(const fs::path& local) override {
     const auto size = static_cast<std::int64_t>(OpenFile(destination_, local, O_RDONLY).size());
     const std::int64_t step = part_bytes_for(destination_, size, max_parts_);
@@ -126,11 +149,15 @@ class FileDraft final : public BucketDraft {
   void make_upload() {
     std::map<std::size_t, Hash> hashes;
     for (const auto& [index, range] : ranges_) hashes[index] = range.hash;
+    objects::Headers headers{{label_header, label_for(destination_, md5_of_parts(hashes))},
+                             header_of_area(destination_)};
+    const std::string& note = destination_.succession().note;
+    if (destination_.format() == Format::csv && !note.empty() && note.size() <= max_note_bytes) {
+      headers.insert(headers.end(), {note_header, note});
+    }
     // The other uploads to this key are of jobs that were abandoned, or of requests whose replies
     // were lost. They are listed before the attempt is found alive, to spare those of a later job.
-    upload_ = client_.begin_upload(destination_.path(),
-                                   {{label_header, label_for(destination_, md5_of_parts(hashes))},
-                                    header_of_area(destination_)});
+    upload_ = client_.begin_upload(destination_.path(), headers);
     client_.put(fmt::format("{}{}{}", attempt_, upload_prefix, random_word()), upload_.id);
     earlier_ = client_.list_uploads(destination_.path());
     check_alive();
@@ -209,6 +236,8 @@ class FileDraft final : public BucketDraft {
   const std::int64_t max_parts_;
   BucketJoiner joiner_{destination_, area_, attempt_};
   std::map<std::size_t, Part> ranges_;  // in the attempt; guarded by `mutex_`
+  std::once_flag has_found_kept_;
+  std::optional<objects::Object> kept_from_;
   objects::Upload upload_;
   std::vector<objects::Part> parts_;
   std::vector<objects::Upload> earlier_;
@@ -221,8 +250,12 @@ std::unique_ptr<Draft> make_file_draft(const Destination& destination, std::stri
   return std::make_unique<FileDraft>(destination, std::move(area), std::move(attempt), max_parts);
 }
 
+std::string note_of(const objects::Object& file) {
+  return objects::send_one({"HEAD", file.url}, {}).header(note_header);
+}
+
 bool is_intact(const Destination& destination, const objects::Object& file, Scrutiny scrutiny) {
-  const std::string label = objects::send_one({"HEAD", file.url}, {}).header(label_header);
+  const std::string label = label_of(file);
   if (label.empty()) return false;
   if (label == label_for(destination, md5_in_etag(file.etag))) return true;
   // It has been sent again with its metadata, or else the server's ETags are no hashes.

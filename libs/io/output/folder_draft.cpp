@@ -9,6 +9,7 @@
 #include <set>
 
 #include "base/task_pool.hpp"
+#include "base/threads.hpp"
 #include "io/output/file_checksum.hpp"
 #include "io/output/files.hpp"
 #include "io/output/folder_displaced.hpp"
@@ -73,6 +74,23 @@ class FolderDraft final : public Draft {
     checked_[key] = std::move(written);
   }
 
+  void keep(std::span<const std::string> keys) override {
+    std::optional<KeptFiles> kept = OutputListing(destination_, target_).keep(keys);
+    if (!kept) destination_.fail("a file of it has vanished or cannot be read; start a new job");
+    kept_ = std::move(*kept);
+    in_parallel(keys.size(), destination_.area().threads(), [&](std::size_t i) {
+      const fs::path earlier = target_ / keys[i];
+      const fs::path place = make_place_for(keys[i]);
+      destination_.count_progress();
+      if (::link(earlier.c_str(), place.c_str()) == 0) return;
+      const OpenFile copy(destination_, place, O_WRONLY | O_CREAT | O_EXCL);
+      const std::uint64_t size = OpenFile(destination_, earlier, O_RDONLY).size();
+      copy.write(0, read_range(destination_, earlier, 0, size).text());
+      copy.sync();
+      kept_.sizes_and_times.at(keys[i]) = size_and_time(place);
+    });
+  }
+
   void seal() override {
     if (stamp_.empty()) stamp_ = complete();
     destination_.set_stamp_of_draft(stamp_);
@@ -120,7 +138,7 @@ class FolderDraft final : public Draft {
     for (const Linked& linked : linked_) {
       checked_[linked.key] = {{linked.part.size, linked.part.hash}, linked.verified};
     }
-    return OutputListing(destination_, output_).seal(checked_);
+    return OutputListing(destination_, output_).seal(checked_, kept_);
   }
 
   // A file of the store that is also a staged file.
@@ -219,6 +237,7 @@ class FolderDraft final : public Draft {
   const fs::path output_ = folder_ / name_in_attempt;
   Replacement replacement_{destination_};
   std::string stamp_;  // once it is sealed
+  KeptFiles kept_;
 
   std::mutex mutex_;  // guards the rest
   bool has_root_ = false;
@@ -264,7 +283,8 @@ std::optional<Occupant> occupant_of(const Destination& destination, const fs::pa
                   .stamp = listing->stamp(),
                   .version = listing->version(),
                   .is_lent = is_lent(target, owner, listing->stamp()),
-                  .recorded_seal = std::bind_front(&OutputListing::recorded_seal, listing)};
+                  .recorded_seal = std::bind_front(&OutputListing::recorded_seal, listing),
+                  .note = std::bind_front(&OutputListing::note, listing)};
 }
 
 }  // namespace bw::io

@@ -4,6 +4,8 @@
 #include <fmt/format.h>
 #include <sys/xattr.h>
 
+#include <charconv>
+
 #include "base/threads.hpp"
 #include "io/output/file_checksum.hpp"
 #include "io/output/files.hpp"
@@ -12,6 +14,7 @@ namespace bw::io {
 namespace {
 
 constexpr const char* label_attribute = "user.blockwork";
+constexpr const char* attribute_for_note = "user.blockwork.append";
 
 // A seal of format 2 begins with this. One of format 1 is a plain hash.
 constexpr std::uint64_t mark_of_format_2 = 0xb10c0002;
@@ -20,24 +23,27 @@ int format_of_seal(std::string_view hex) {
   return hex.starts_with(fmt::format("{:08x}", mark_of_format_2)) ? 2 : 1;
 }
 
+// Each file has its own share, so files can be added and removed without reading the others.
 Hash seal_in_format_2(const Destination& destination,
-                      const std::map<std::string, Checksum>& checksums) {
-  const Hash hash =
-      hash_of(to_bytes(destination.author(), destination.area().output_name(), checksums));
-  return {mark_of_format_2 << 32 | (hash.high & 0xffff'ffff), hash.low};
+                      const std::map<std::string, Checksum>& checksums, Hash others = {}) {
+  for (const auto& file : checksums) {
+    const std::map<std::string, Checksum> alone{file};
+    const Hash share =
+        hash_of(to_bytes(destination.author(), destination.area().output_name(), alone));
+    others = {others.high ^ share.high, others.low ^ share.low};
+  }
+  return {mark_of_format_2 << 32 | (others.high & 0xffff'ffff), others.low};
 }
 
-// The name also has the checksum of all the files joined, so that more can be sealed after them
-// without reading these.
-constexpr std::string_view seal_file_prefix = "_seal-";
-std::string name_of_seal_file(const Destination& destination,
-                              std::map<std::string, Checksum> checksums) {
-  Checksum whole;
-  for (auto& [name, checksum] : checksums) whole.append(std::exchange(checksum, {checksum.size}));
-  checksums[""] = whole;
-  return fmt::format("{}{}-{}", seal_file_prefix, in_hex(seal_in_format_2(destination, checksums)),
-                     in_hex(whole.crcs));
+std::optional<Hash> from_hex(std::string_view hex) {
+  Hash hash{};
+  if (hex.size() != 32) return std::nullopt;
+  std::from_chars(hex.begin(), hex.begin() + 16, hash.high, 16);
+  std::from_chars(hex.begin() + 16, hex.end(), hash.low, 16);
+  return hash;
 }
+
+constexpr const char* seal_file_prefix = "_seal-";
 
 std::int64_t nanoseconds(const timespec& time) {
   return time.tv_sec * 1'000'000'000 + time.tv_nsec;
@@ -115,12 +121,14 @@ std::optional<std::string> OutputListing::text_of_root() const {
   return text ? std::optional<std::string>(text->text()) : std::nullopt;
 }
 
-std::optional<OutputListing::Checksums> OutputListing::checksums(
-    const CheckedFiles& checked) const {
+std::optional<OutputListing::Checksums> OutputListing::checksums(const CheckedFiles& checked,
+                                                                 const KeptFiles& left_out) const {
+  const std::optional of_seal = is_parquet() ? std::optional(seal_file()) : std::nullopt;
   Checksums sums;
   std::vector<FileToRead> unknown;
   std::vector<Checksum*> places;
   for (const auto& [name, about] : files_) {
+    if (name == of_seal || left_out.sizes_and_times.contains(name)) continue;
     Checksum& sum = sums[name];
     const auto known = checked.find(name);
     if (name == root_metadata) {
@@ -203,8 +211,8 @@ bool OutputListing::is_intact(Scrutiny scrutiny) const {
     const std::string name = seal_file();
     if (name.empty()) return false;
     if (goes_by_times && nanoseconds(files_.at(name).st_mtim) == newest_ns_) return true;
-    std::optional<Checksums> sums = checksums();
-    return sums && sums->erase(name) == 1 && name == name_of_seal_file(destination_, *sums);
+    const std::optional<Hash> seal = seal_in_format(2);
+    return seal && name == seal_file_prefix + in_hex(*seal);
   }
   if (is_store()) {
     std::string root = text_of_root().value_or("");
@@ -227,10 +235,7 @@ bool OutputListing::is_intact(Scrutiny scrutiny) const {
 }
 
 std::string OutputListing::recorded_seal() const {
-  if (is_parquet()) {
-    const std::string name = seal_file();
-    return name.substr(0, name.rfind('-')).erase(0, seal_file_prefix.size());
-  }
+  if (is_parquet()) return seal_file().erase(0, std::strlen(seal_file_prefix));
   if (is_store()) {
     std::string root = text_of_root().value_or("");
     const std::optional<Hash> seal = take_seal(root);
@@ -240,18 +245,52 @@ std::string OutputListing::recorded_seal() const {
   return labels.size() == 1 ? labels[0].substr(0, labels[0].find('-')) : "";
 }
 
-std::string OutputListing::seal(const CheckedFiles& checked) {
-  const std::optional<Checksums> sums = checksums(checked);
-  for (const auto& [name, file] : checked) {
-    if (files_.contains(name) && (!sums || sums->at(name) == file.checksum)) continue;
+// Where there are no extended attributes, the note is in the label's file.
+std::string OutputListing::note() const {
+  constexpr std::size_t max_bytes = 1 << 16;
+  std::string text(max_bytes, '\0');
+  const ssize_t size = ::lgetxattr(output_.c_str(), attribute_for_note, text.data(), text.size());
+  if (size > 0) return text.substr(0, size);
+  const std::vector<std::string> labels = label_files_in(destination_, output_.parent_path());
+  for (const std::string& label : labels) {
+    if (labels.size() > 1 && !label.ends_with(tail_of_label())) continue;
+    return std::string(
+        read_plainly(output_.parent_path() / label, 0, max_bytes).value_or(Bytes()).text());
+  }
+  return "";
+}
+
+std::optional<KeptFiles> OutputListing::keep(std::span<const std::string> names) const {
+  KeptFiles kept;
+  for (const std::string& name : names) {
+    if (!files_.contains(name)) return std::nullopt;
+    kept.sizes_and_times[name] = size_and_time(files_.at(name));
+  }
+  const std::optional<Hash> seal = from_hex(recorded_seal());
+  const std::optional<Checksums> others = checksums({}, kept);
+  if (!seal || format_of_seal(in_hex(*seal)) != 2 || !others) return std::nullopt;
+  kept.share = seal_in_format_2(destination_, *others, *seal);
+  return kept;
+}
+
+std::string OutputListing::seal(const CheckedFiles& checked, const KeptFiles& kept) {
+  const std::optional<Checksums> sums = checksums(checked, kept);
+  const auto fail_for = [&](const std::string& name) {
     destination_.fail(path_of(name).native() +
                       " has vanished or changed; to write it again: blockwork resume");
+  };
+  for (const auto& [name, file] : checked) {
+    if (!files_.contains(name) || (sums && sums->at(name) != file.checksum)) fail_for(name);
+  }
+  for (const auto& [name, expected] : kept.sizes_and_times) {
+    if (!files_.contains(name) || size_and_time(files_.at(name)) != expected) fail_for(name);
   }
   if (!sums || (is_store() && !is_parquet() && !sums->contains(root_metadata))) {
     destination_.fail("it cannot be read back; to write it again: blockwork resume");
   }
+  const Hash seal = seal_in_format_2(destination_, *sums, kept.share);
   if (is_parquet()) {
-    const std::string name = name_of_seal_file(destination_, *sums);
+    const std::string name = seal_file_prefix + in_hex(seal);
     const OpenFile file(destination_, path_of(name), O_WRONLY | O_CREAT | O_EXCL);
     ::futimens(file.fd(), nullptr);  // so that it is no older than the folder, which it has changed
     file.sync();
@@ -259,7 +298,6 @@ std::string OutputListing::seal(const CheckedFiles& checked) {
     destination_.check(::lstat(path_of(name).c_str(), &files_[name]) == 0);
     return stamp();
   }
-  const Hash seal = seal_in_format_2(destination_, *sums);
   if (is_store()) {
     const OpenFile root(destination_, path_of(root_metadata), O_WRONLY | O_NOFOLLOW);
     root.write(sums->at(root_metadata).size, line_for(seal));
@@ -269,9 +307,16 @@ std::string OutputListing::seal(const CheckedFiles& checked) {
   }
   const std::string label = in_hex(seal) + tail_of_label();
   const OpenFile file(destination_, output_, O_RDONLY | O_NOFOLLOW);
-  if (::fsetxattr(file.fd(), label_attribute, label.data(), label.size(), 0) != 0) {
-    const fs::path beside = output_.parent_path() / (prefix_of_label_files(destination_) + label);
-    OpenFile(destination_, beside, O_WRONLY | O_CREAT).sync();
+  const std::string note =
+      destination_.format() == Format::csv ? destination_.succession().note : "";
+  const auto set = [&](const char* attribute, const std::string& value) {
+    return value.empty() || ::fsetxattr(file.fd(), attribute, value.data(), value.size(), 0) == 0;
+  };
+  if (!set(attribute_for_note, note) || !set(label_attribute, label)) {
+    const fs::path name = output_.parent_path() / (prefix_of_label_files(destination_) + label);
+    const OpenFile beside(destination_, name, O_WRONLY | O_CREAT);
+    if (!note.empty()) beside.write(0, note);
+    beside.sync();
   }
   file.sync();
   return stamp();

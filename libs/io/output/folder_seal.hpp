@@ -14,6 +14,12 @@ namespace bw::io {
 
 using CheckedFiles = std::map<std::string, CheckedFile>;  // by their names within the output
 
+// Files that a draft has taken over from an earlier output, and their share of its seal.
+struct KeptFiles {
+  std::map<std::string, std::string> sizes_and_times;  // by their names
+  Hash share{};
+};
+
 // The files of an output or a draft, as they were at one time. It follows no link.
 class OutputListing {
  public:
@@ -27,11 +33,15 @@ class OutputListing {
 
   bool is_intact(Scrutiny scrutiny) const;
   std::string recorded_seal() const;  // empty unless it has just one
+  std::string note() const;           // of a CSV
+
+  // It reads only the other files. Gives nothing if a file is absent, or cannot be read.
+  std::optional<KeptFiles> keep(std::span<const std::string> names) const;
 
   // Seals a draft, and syncs the seal. A label that needs a file is left beside the draft.
   // It fails unless the `checked` files are as they were, and reads only the others. Returns the
   // stamp.
-  std::string seal(const CheckedFiles& checked);
+  std::string seal(const CheckedFiles& checked, const KeptFiles& kept = {});
 
  private:
   bool is_store() const { return !files_.contains(""); }
@@ -43,7 +53,8 @@ class OutputListing {
 
   // These give nothing if a file cannot be read.
   std::optional<std::string> text_of_root() const;
-  std::optional<Checksums> checksums(const CheckedFiles& checked = {}) const;
+  std::optional<Checksums> checksums(const CheckedFiles& checked = {},
+                                     const KeptFiles& left_out = {}) const;
   std::optional<Hash> seal_in_format_1() const;
   std::optional<Hash> seal_in_format(int format) const;
 

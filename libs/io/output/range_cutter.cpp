@@ -1,9 +1,28 @@
 #include "io/output/range_cutter.hpp"
 
 #include "base/threads.hpp"
+#include "io/input_file.hpp"
 #include "io/output/piece.hpp"
 
 namespace bw::io {
+
+void RangeCutter::keep(std::int64_t bytes) {
+  BW_REQUIRE(ranges_ == 0 && bytes_ == 0);
+  const auto earlier = InputFile::open(destination_.path());
+  const auto fetch = [&](std::int64_t index) {
+    const Bytes range(std::min(Draft::range_bytes, bytes - index * Draft::range_bytes));
+    earlier->read(index * Draft::range_bytes, {range.data(), range.size()});
+    return Part{range};
+  };
+  ranges_ = bytes / Draft::range_bytes;
+  std::vector<char> is_copied(ranges_);
+  in_parallel(ranges_, askers_.threads(),
+              [&](std::int64_t i) { is_copied[i] = draft_.keep_range(i) ? 1 : 0; });
+  in_parallel(ranges_, ranges_in_memory, [&](std::int64_t i) {
+    if (is_copied[i] == 0) draft_.put_range(i, fetch(i));
+  });
+  if (bytes % Draft::range_bytes > 0) append(fetch(ranges_));
+}
 
 void RangeCutter::append(const Part& part) {
   const std::uint64_t size = part.file.empty() ? part.bytes.size() : part.size;

@@ -15,6 +15,8 @@ class RangeCutter {
   RangeCutter(const Destination& destination, Draft& draft)
       : destination_(destination), draft_(draft) {}
 
+  // Begins with so many bytes of the earlier output. Throws BadInput if those cannot be read.
+  void keep(std::int64_t bytes);
   void append(const Part& part);  // one that is staged must be all of its file
   void catch_up();                // see OutputWriter
   void finish();

@@ -1,5 +1,7 @@
 #include "io/output/replacing.hpp"
 
+#include "io/output/succession.hpp"
+
 namespace bw::io {
 namespace {
 
@@ -43,9 +45,13 @@ std::string name_for_displaced(const fs::path& output) {
   return "displaced-" + random_word() + output.extension().native() + ".kept";
 }
 
+// Files that are kept need not be read: the new seal fails if the earlier one would have.
 void Replacement::check() {
-  const std::string reason = objection(destination_, Scrutiny::in_full, passed_);
+  const bool keeps_files = destination_.has_many_files() && destination_.succession().kept > 0;
+  const std::string reason =
+      objection(destination_, keeps_files ? Scrutiny::at_the_start : Scrutiny::in_full, passed_);
   if (!reason.empty()) destination_.fail(reason);
+  check_succession(destination_, passed_.stamp);
 }
 
 }  // namespace bw::io

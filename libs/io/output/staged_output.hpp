@@ -6,6 +6,7 @@
 #include <blockwork/errors.hpp>
 
 #include "io/output/piece.hpp"
+#include "io/output/succession.hpp"
 
 namespace bw::io {
 
@@ -25,7 +26,7 @@ struct OutputSummary {
 
 // What tables and fields have in common, in every format. `Interface` is Output or derives from it.
 template <class Interface>
-class StagedOutput : public Interface, public detail::Sealed {
+class StagedOutput : public Interface, public detail::Sealed, public Successor {
  public:
   explicit StagedOutput(const std::string& path) : destination_(path) {
     if (destination_.format() != Format::other) return;
@@ -41,6 +42,10 @@ class StagedOutput : public Interface, public detail::Sealed {
   const std::string& path() const final { return destination_.path(); }
   std::uint64_t progress() const final { return destination_.progress(); }
   void check_for(const Provenance& provenance) override { destination_.check_for(provenance); }
+
+  void set_succession(detail::Succession succession) override {
+    destination_.set_succession(std::move(succession));
+  }
 
   void prepare(const OutputContext& context) final {
     destination_.prepare(context);
@@ -118,6 +123,12 @@ class StagedOutput : public Interface, public detail::Sealed {
   }
 
  protected:
+  // The stamp is left out, since a resume may find that the job has been published already.
+  Bytes with_succession(Bytes description) const {
+    const auto& [note, replaced_stamp, kept] = destination_.succession();
+    return replaced_stamp ? to_bytes(description, note, kept) : std::move(description);
+  }
+
   Destination destination_;
   std::int64_t row_count_ = 0;  // of a table, once it is complete
 

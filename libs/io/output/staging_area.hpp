@@ -53,6 +53,7 @@ struct Occupant {
   // A `finish` was given it, so a change may be its work or the user's.
   bool is_lent = false;
   std::function<std::string()> recorded_seal{};  // in a folder; see detail::Sealed
+  std::function<std::string()> note{};  // of a CSV, which has no place for it; see succession.hpp
 };
 
 // The output while it is being made in an attempt. Nobody else writes to it, and nobody can open it
@@ -77,6 +78,11 @@ class Draft {
   virtual bool join_range(std::int64_t /*index*/, std::span<const Slice> /*slices*/) {
     return false;
   }
+
+  // Both take over bytes of the output that now has the name, without reading them. The first is
+  // called at most once, with some of its files. The second is like join_range().
+  virtual void keep(std::span<const std::string> /*keys*/) { BW_REQUIRE(false); }
+  virtual bool keep_range(std::int64_t /*index*/) { return false; }
 
   // As those of OutputWriter. Both ask whether replacing.hpp allows it.
   virtual void seal() = 0;

@@ -71,7 +71,29 @@ class StoreDraft final : public BucketDraft {
     files_.emplace(key, kept);
   }
 
+  // The store copies them. They are read only if its ETags are no hashes.
+  void keep(std::span<const std::string> keys) override {
+    const auto found = asking_the_store(destination_, [&] { return StoreListing(destination_); });
+    in_parallel(keys.size(), requests_at_once, [&](std::size_t i) {
+      const auto earlier = found.objects.find(renamed(keys[i], found.keys));
+      if (earlier == found.objects.end()) fail_as_disturbed();
+      const Part copy =
+          asking_the_store(destination_, [&] { return copy_into_attempt(earlier->second); });
+      const std::lock_guard lock(mutex_);
+      files_.emplace(keys[i], copy);
+    });
+  }
+
  private:
+  Part copy_into_attempt(const objects::Object& object) const {
+    const std::string url = attempt_ + random_word();
+    Hash md5 = md5_in_etag(client_.copy(object.url, url, object.etag));
+    if (md5 == Hash() || md5 != md5_in_etag(object.etag)) {
+      md5 = md5_of(read_excerpt(url, 0, object.bytes + 1).value_or(Excerpt()).bytes);
+    }
+    return {{}, url.substr(area_.size()), 0, static_cast<std::uint64_t>(object.bytes), md5};
+  }
+
   void send(const fs::path& local) override {
     for (const auto& entry : fs::recursive_directory_iterator(local)) {
       if (entry.is_directory()) continue;

@@ -29,7 +29,7 @@ void TableBase::add_column(Column column) {
 Bytes TableBase::description() const {
   std::vector<Column> columns = columns_;
   for (Column& one : columns) one.options.attributes = without_remarks(one.options.attributes);
-  return to_bytes(destination_.format(), columns);
+  return with_succession(to_bytes(destination_.format(), columns));
 }
 
 void TableBase::for_each_batch(Values values, std::size_t count, std::size_t max_rows,

@@ -22,12 +22,14 @@ class ZarrWriter final : public ArrayWriter {
         threads_(destination.area().threads()),
         draft_(destination.area().open(attempt)) {}
 
-  // The key has no slashes, since with those most chunks would need a directory of their own to be
-  // made and synced.
   void write_chunk(std::size_t array, const Shape& position, const Part& encoded) override {
-    std::string key = description_.arrays[array].name + "/c";
-    for (const std::int64_t index : position) key += fmt::format(".{}", index);
-    draft_->put(key, encoded);
+    draft_->put(key_of(array, position), encoded);
+  }
+
+  void keep_chunks(std::span<const std::pair<std::size_t, Shape>> chunks) override {
+    std::vector<std::string> keys;
+    for (const auto& [array, position] : chunks) keys.push_back(key_of(array, position));
+    draft_->keep(keys);
   }
 
   Draft& complete(std::int64_t rows) override {
@@ -49,6 +51,14 @@ class ZarrWriter final : public ArrayWriter {
   }
 
  private:
+  // The key has no slashes, since with those most chunks would need a directory of their own to be
+  // made and synced.
+  std::string key_of(std::size_t array, const Shape& position) const {
+    std::string key = description_.arrays[array].name + "/c";
+    for (const std::int64_t index : position) key += fmt::format(".{}", index);
+    return key;
+  }
+
   static Part as_text(const json& metadata) {
     return {Bytes::copy_of(metadata.dump(1, ' ', false, json::error_handler_t::replace))};
   }

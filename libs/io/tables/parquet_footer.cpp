@@ -127,7 +127,10 @@ StoredFooter read_footer(const InputFile& file) try {
                                     author.substr(0, 60)));
   }
   StoredFooter footer = parse(Cursor(bytes));
-  footer.offset = end - size;
+  for (const StoredGroup& group : footer.groups) {
+    for (const StoredGroup::Chunk& chunk : group.chunks)
+      file.check_range(chunk.offset, chunk.bytes);
+  }
   return footer;
 } catch (const Damaged& damage) {
   file.damaged(damage.what());

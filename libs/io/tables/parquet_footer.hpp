@@ -24,10 +24,11 @@ struct StoredGroup {
   std::int64_t rows = 0;
   std::vector<Chunk> chunks;  // one for each column
   std::string entry;          // all that the footer says of the group, as it is encoded
+
+  std::int64_t end() const { return chunks.back().offset + chunks.back().bytes; }  // in the file
 };
 
 struct StoredFooter {
-  std::int64_t offset = 0;  // in the file
   std::vector<StoredColumn> columns;
   std::vector<StoredGroup> groups;
   std::map<std::string, std::string> key_values;

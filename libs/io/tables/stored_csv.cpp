@@ -60,18 +60,24 @@ class StoredCsv final : public StoredTable {
   }
 
   void read(std::int64_t first, std::int64_t count, std::span<const Wanted> all) const override {
+    read_rows(first, first + count, all);
+  }
+
+  // Returns the offset at which the rows end.
+  std::int64_t read_rows(std::int64_t first, std::int64_t end, std::span<const Wanted> all) const {
     const Mark& from = *std::prev(std::ranges::upper_bound(marks_, first, {}, &Mark::row));
-    const Mark& to = *std::ranges::lower_bound(marks_, first + count, {}, &Mark::row);
+    const Mark& to = *std::ranges::lower_bound(marks_, end, {}, &Mark::row);
     const auto file = InputFile::open_cached(path, version_);
     Bytes bytes(to.offset - from.offset);
     file->read(from.offset, {bytes.data(), bytes.size()});
     file->check_unchanged();
     std::string_view text = bytes.text();
     std::vector<std::string_view> fields;
-    for (std::int64_t row = from.row; row < first + count; ++row) {
+    for (std::int64_t row = from.row; row < end; ++row) {
       take_line(text, fields);
       if (row >= first) add_row(row, fields, all);
     }
+    return to.offset - std::ssize(text);
   }
 
   Rereadable rereadable() const override { return {.inspected = {{path, version_.stamp}}}; }
@@ -129,6 +135,12 @@ class StoredCsv final : public StoredTable {
 };
 
 }  // namespace
+
+std::int64_t bytes_of_csv_rows(const std::string& path, std::int64_t rows) {
+  const StoredCsv table(path);
+  if (rows < 1 || rows > table.rows) refuse(path, fmt::format("has no row {}", rows));
+  return table.read_rows(rows - 1, rows, {});
+}
 
 std::shared_ptr<const StoredTable> open_csv(const std::string& path) {
   return std::make_shared<StoredCsv>(path);

@@ -16,27 +16,6 @@ namespace bw::io {
 namespace parquet {
 namespace {
 
-std::vector<std::string> files_of(const std::string& path) {
-  std::error_code error;
-  if (!std::filesystem::is_directory(path, error)) return {path};
-  std::vector<std::string> names;
-  for (const auto& entry : std::filesystem::directory_iterator(path, error)) {
-    const std::string name = entry.path().filename();
-    if (!name.starts_with('_') && !name.starts_with('.')) names.push_back(name);
-  }
-  if (error) refuse(path, "cannot be read: " + error.message());
-  std::ranges::sort(names);
-  if (names.empty()) names.emplace_back();
-  for (std::int64_t number = 0; std::string & name : names) {
-    const std::string expected = name_of_part(number++);
-    if (name != expected) {
-      refuse(path, fmt::format("lacks {}, so it is not a whole table of Blockwork's", expected));
-    }
-    name = std::filesystem::path(path) / name;
-  }
-  return names;
-}
-
 // `all` is the footer's "blockwork_columns".
 Attributes attributes_of(const StoredColumn& column, const nlohmann::json& all) {
   Attributes attributes;
@@ -77,7 +56,8 @@ void append(const DecodedValues& decoded, const StoredColumn& column, std::vecto
 class StoredParquet final : public StoredTable {
  public:
   explicit StoredParquet(const std::string& its_path) : StoredTable(its_path) {
-    for (std::string& file : files_of(path)) files_.emplace_back(std::move(file), FileVersion());
+    for (std::string& file : files_of_parquet(path))
+      files_.emplace_back(std::move(file), FileVersion());
     std::vector<StoredFooter> footers(files_.size());
     in_parallel(files_.size(), usable_cores(), [&](std::size_t i) {
       const auto file = InputFile::open(files_[i].first);
@@ -136,7 +116,6 @@ class StoredParquet final : public StoredTable {
     std::vector<InputFile::Range> ranges;
     for (const Wanted& wanted : all) {
       const auto [offset, size] = group.chunks[wanted.column];
-      file->check_range(offset, size);
       Bytes& chunk = chunks.emplace_back(size);
       ranges.push_back({file.get(), offset, {{chunk.data(), chunk.size()}}});
     }
@@ -160,6 +139,27 @@ class StoredParquet final : public StoredTable {
 
 }  // namespace
 }  // namespace parquet
+
+std::vector<std::string> files_of_parquet(const std::string& path) {
+  std::error_code error;
+  if (!std::filesystem::is_directory(path, error)) return {path};
+  std::vector<std::string> names;
+  for (const auto& entry : std::filesystem::directory_iterator(path, error)) {
+    const std::string name = entry.path().filename();
+    if (!name.starts_with('_') && !name.starts_with('.')) names.push_back(name);
+  }
+  if (error) refuse(path, "cannot be read: " + error.message());
+  std::ranges::sort(names);
+  if (names.empty()) names.emplace_back();
+  for (std::int64_t number = 0; std::string & name : names) {
+    const std::string expected = parquet::name_of_part(number++);
+    if (name != expected) {
+      refuse(path, fmt::format("lacks {}, so it is not a whole table of Blockwork's", expected));
+    }
+    name = std::filesystem::path(path) / name;
+  }
+  return names;
+}
 
 std::shared_ptr<const StoredTable> open_parquet(const std::string& path) {
   return std::make_shared<parquet::StoredParquet>(path);

@@ -29,4 +29,8 @@ class StoredTable {
 std::shared_ptr<const StoredTable> open_csv(const std::string& path);
 std::shared_ptr<const StoredTable> open_parquet(const std::string& path);
 
+// The size of a CSV's header and its first rows.
+std::int64_t bytes_of_csv_rows(const std::string& path, std::int64_t rows);
+std::vector<std::string> files_of_parquet(const std::string& path);  // in the order of the rows
+
 }  // namespace bw::io

@@ -98,6 +98,12 @@ void Footer::add(const RowsSummary& group) {
   rows_ += group.count;
 }
 
+void Footer::add(std::string_view entry, std::int64_t rows, std::uint64_t end) {
+  groups_.push_back(Struct::from_encoded(entry));
+  rows_ += rows;
+  offset_ = end;
+}
+
 Bytes Footer::encoded(const Attributes& attributes) const {
   std::vector elements{Struct().i32(3, 0).text(4, "schema").i32(5, schema_.size())};
   for (const ColumnSchema& column : schema_) elements.push_back(schema_element(column));

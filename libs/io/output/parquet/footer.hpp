@@ -15,7 +15,9 @@ class Footer {
  public:
   explicit Footer(const Schema& schema) : schema_(schema) {}  // which must outlive it
 
-  void add(const RowsSummary& group);                 // it follows the one before in the file
+  void add(const RowsSummary& group);  // it follows the one before in the file
+  // The same for a group of an earlier file, which keeps its place and its encoded entry.
+  void add(std::string_view entry, std::int64_t rows, std::uint64_t end);
   Bytes encoded(const Attributes& attributes) const;  // all that follows the last group
 
  private:

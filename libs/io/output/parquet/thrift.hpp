@@ -48,6 +48,11 @@ class Struct {
   }
 
   std::string encoded() const { return bytes_ + '\0'; }
+  static Struct from_encoded(std::string_view bytes) {  // no field can be added to it
+    Struct whole;
+    whole.bytes_ = bytes.substr(0, bytes.size() - 1);
+    return whole;
+  }
 
  private:
   enum class Type : std::uint8_t { yes = 1, no, i8, i32 = 5, i64, text = 8, list, nested = 12 };

@@ -3,6 +3,7 @@
 #include "base/threads.hpp"
 #include "io/output/draft_writer.hpp"
 #include "io/output/parquet/footer.hpp"
+#include "io/output/parquet/kept_rows.hpp"
 #include "io/output/range_cutter.hpp"
 
 namespace bw::io::parquet {
@@ -40,6 +41,15 @@ class GroupWriter : public DraftWriter {
     if (rows_in_group_ >= limits_.in_joined_group) end_group();
   }
 
+  void write_kept_rows() {
+    const KeptRows kept(destination_, schema_);
+    all_rows_ = kept.rows_in_groups;
+    put_kept(kept.groups);
+    std::vector<const void*> starts(kept.rest.size());
+    std::ranges::transform(kept.rest, starts.begin(), [](auto& values) { return values.data(); });
+    table_.encode(starts, kept.rest.front().size(), [&](const Bytes& piece) { write(piece); });
+  }
+
   void catch_up() final {
     read_runs();
     wait_for_groups();
@@ -48,6 +58,7 @@ class GroupWriter : public DraftWriter {
  protected:
   virtual void wait_for_groups() = 0;  // until none that has been put needs its staged file
   virtual void put_finished(const RowsSummary& rows, const Part& part) = 0;  // see Form::group
+  virtual void put_kept(std::span<const KeptRows::Group> groups) = 0;        // before all others
   virtual void put_joined(EncodedRows group) = 0;
   virtual void put_end() = 0;
 
@@ -116,6 +127,19 @@ class FolderWriter final : public GroupWriter {
     put({file_of_one_group(schema_, group, files_ == 0 ? attributes_ : Attributes())});
   }
 
+  void put_kept(std::span<const KeptRows::Group> groups) override {
+    if (groups.empty()) return;
+    const auto& [file, first] = groups.front();
+    const Bytes pages(first.end());
+    InputFile::open(file)->read(0, {pages.data(), pages.size()});
+    Footer footer(schema_);
+    footer.add(first.entry, first.rows, first.end());
+    put({Bytes::joined(std::vector{pages, footer.encoded(attributes_)})});
+    std::vector<std::string> names;
+    while (files_ < std::ssize(groups)) names.push_back(name_of_part(files_++));
+    draft_->keep(names);
+  }
+
   void put_end() override {
     if (files_ == 0) put({empty_file(schema_, attributes_)});
     pool_.wait_for_all();
@@ -135,7 +159,7 @@ class BucketWriter final : public GroupWriter {
   BucketWriter(TableBase& table, const Schema& schema, const Attributes& attributes,
                const std::string& attempt)
       : GroupWriter(table, schema, attributes, attempt) {
-    file_.append({Bytes::copy_of(magic)});
+    if (destination_.succession().kept == 0) file_.append({Bytes::copy_of(magic)});
   }
 
  private:
@@ -144,6 +168,11 @@ class BucketWriter final : public GroupWriter {
   void put_finished(const RowsSummary& rows, const Part& pages) override {
     footer_.add(rows);
     file_.append(pages);
+  }
+
+  void put_kept(std::span<const KeptRows::Group> groups) override {
+    for (const auto& [file, group] : groups) footer_.add(group.entry, group.rows, group.end());
+    file_.keep(groups.empty() ? std::ssize(magic) : groups.back().stored.end());
   }
 
   void put_joined(EncodedRows group) override { put_finished(group.summary, {group.pages}); }
@@ -170,10 +199,14 @@ RowLimits::RowLimits(const Schema& schema) {
 std::unique_ptr<OutputWriter> open_writer(TableBase& table, const Schema& schema,
                                           const Attributes& attributes,
                                           const std::string& attempt) {
+  std::unique_ptr<GroupWriter> writer;
   if (table.destination().is_in_bucket()) {
-    return std::make_unique<BucketWriter>(table, schema, attributes, attempt);
+    writer = std::make_unique<BucketWriter>(table, schema, attributes, attempt);
+  } else {
+    writer = std::make_unique<FolderWriter>(table, schema, attributes, attempt);
   }
-  return std::make_unique<FolderWriter>(table, schema, attributes, attempt);
+  copy_earlier_output(table.destination(), [&] { writer->write_kept_rows(); });
+  return writer;
 }
 
 }  // namespace bw::io::parquet

@@ -1,0 +1,189 @@
+#include "census/append/appender.hpp"
+
+#include <fmt/format.h>
+
+#include "census/append/joining.hpp"
+
+namespace census {
+namespace {
+
+// All options that decide an output, but for those that show in the grid or the velocities.
+Settings settings_of(const Criteria& criteria, std::size_t cutoff, const bw::ModelOptions& options,
+                     const OutputPaths& paths) {
+  Settings all = atlas_settings(criteria, options);
+  all[criteria.threshold ? "threshold" : "sigma"] = fmt::format("{}", criteria.cutoffs[cutoff]);
+  all["smooth"] = std::to_string(criteria.smooth);
+  all["min-cells"] = std::to_string(criteria.min_cells);
+  if (options.mask) all["mask"] = *options.mask;
+  for (const auto& [name, is_given] : {std::pair{"labels", paths.labels.has_value()},
+                                       {"links", paths.links.has_value()},
+                                       {"zero-is-land", options.zero_is_land},
+                                       {"ignore-dates", options.ignore_dates},
+                                       {"ignore-valid-range", options.ignore_valid_range}}) {
+    if (is_given) all[name] = "";
+  }
+  return all;
+}
+
+std::string options_only_in(const Settings& one, const Settings& other) {
+  std::string words;
+  for (const auto& [name, value] : one) {
+    if (other.contains(name) && other.at(name) == value) continue;
+    words += fmt::format(" --{}{}{}", name, value.empty() ? "" : "=", value);
+  }
+  return words;
+}
+
+void check_same_columns(const bw::TableReader& earlier, const bw::Output& output) {
+  const auto& columns = dynamic_cast<const bw::TableFile&>(output).columns();
+  const auto has = [&](const bw::Column& column) { return earlier.find(column.name) != nullptr; };
+  if (columns.size() == earlier.columns().size() && std::ranges::all_of(columns, has)) return;
+  refuse_to_append(earlier.path(),
+                   "it has other columns; run on the whole record without --append");
+}
+
+}  // namespace
+
+Appender::Appender(bool appends, std::vector<OutputPaths> paths, const Criteria& criteria,
+                   const bw::ModelOptions& options)
+    : appends_(appends),
+      paths_(std::move(paths)),
+      gap_(criteria.link_gap.value_or(0)),
+      ignores_dates_(options.ignore_dates) {
+  for (const OutputPaths& own : paths_) {
+    settings_.push_back(settings_of(criteria, settings_.size(), options, own));
+    for (const auto& path : {std::optional(own.catalog), own.labels, own.links}) {
+      if (path && appends) find(*path, settings_.back());
+    }
+  }
+}
+
+void Appender::find(const std::string& path, const Settings& settings) {
+  const auto [stamp, text] = bw::detail::find_earlier_output(path);
+  earlier_[path].stamp = stamp;
+  if (stamp.empty()) return;
+  const Note& note = earlier_[path].note.emplace(Note::parse(text, path));
+  if (note.settings != settings) {
+    const std::string theirs = options_only_in(note.settings, settings);
+    const std::string ours = options_only_in(settings, note.settings);
+    refuse_to_append(path, fmt::format("it was made{}{}{}; give the same settings",
+                                       theirs.empty() ? "" : " with" + theirs,
+                                       theirs.empty() || ours.empty() ? "" : " and",
+                                       ours.empty() ? "" : " without" + ours));
+  }
+  if (behind_path_.empty() || note.now.snapshots < behind_.now.snapshots) {
+    behind_path_ = path;
+    behind_ = note;
+  }
+}
+
+// A job that finds itself published must come to the same plan as before.
+std::optional<Extent> Appender::base_of_repeated_job(const Axes& axes) const try {
+  if (!behind_.before || !bw::detail::may_have_been_published()) return std::nullopt;
+  const Extent& before = *behind_.before;
+  for (const auto& [path, one] : earlier_) {
+    if (!one.note || one.note->now != behind_.now || one.note->before != before)
+      return std::nullopt;
+  }
+  const std::int64_t start =
+      Joining{behind_path_, behind_, gap_, ignores_dates_}.find_start(before, axes);
+  const std::int64_t end = before.snapshots - before.overlap(gap_) + axes.snapshots - start;
+  return end == behind_.now.snapshots ? behind_.before : std::nullopt;
+} catch (const bw::BadInput&) {
+  return std::nullopt;
+}
+
+std::int64_t Appender::snapshots_to_skip(Axes& axes) {
+  if (behind_path_.empty()) {
+    end_ = Extent::of(axes.snapshots, axes.time.values, gap_);
+    return 0;
+  }
+  const Joining joining{behind_path_, behind_, gap_, ignores_dates_};
+  joining.convert_times(axes);
+  const bool all_exist = std::ranges::all_of(earlier_, [](auto& one) { return !!one.second.note; });
+  base_ = all_exist ? base_of_repeated_job(axes).value_or(behind_.now) : Extent();
+  check_outputs_agree();
+  const std::int64_t start = joining.find_start(base_, axes);
+  has_skipped_ = start > 0;
+  end_ = Extent::of(first_snapshot() + axes.snapshots - start,
+                    joining.join_times(base_, start, axes), gap_);
+  for (const auto& [path, one] : earlier_) {
+    if (!one.note || one.note->now.snapshots <= end_.snapshots) continue;
+    refuse_to_append(path,
+                     fmt::format("it has {} snapshots, and its other outputs have fewer; give "
+                                 "files that reach as far",
+                                 one.note->now.snapshots));
+  }
+  return start;
+}
+
+void Appender::check_outputs_agree() const {
+  const auto is_at_base = [&](const auto& one) {
+    return one.second.note.value_or(Note()).now == base_;
+  };
+  for (const auto& [path, one] : earlier_) {
+    if (!one.note || one.note->now == base_ || one.note->before == base_) continue;
+    refuse_to_append(
+        path, fmt::format("it has {} snapshots, and does not go with {}, which has {}; "
+                          "run on the whole record without --append",
+                          one.note->now.snapshots,
+                          std::ranges::find_if(earlier_, is_at_base)->first, base_.snapshots));
+  }
+}
+
+Note Appender::note_for(std::size_t cutoff, const Input& input) const {
+  const Axes& axes = input.source->axes();
+  Note note{settings_[cutoff],
+            input.velocities,
+            describe_grid(axes),
+            axes.time.units,
+            axes.calendar,
+            behind_.first_time,
+            end_};
+  if (behind_path_.empty() && !axes.time.values.empty()) note.first_time = axes.time.values.front();
+  if (appends_) note.before = base_;
+  for (const auto& [path, one] : earlier_) {
+    if (one.note && one.note->grid != note.grid) {
+      refuse_to_append(path,
+                       "it is of another grid; give files of its record, and the same --select");
+    }
+    if (one.note && one.note->velocities != note.velocities) {
+      refuse_to_append(path,
+                       fmt::format("its velocities were '{}', and not '{}'; give the same settings",
+                                   one.note->velocities, note.velocities));
+    }
+  }
+  return note;
+}
+
+void Appender::prepare(Outputs& outputs, std::size_t cutoff, const Input& input) const {
+  const OutputPaths& paths = paths_[cutoff];
+  Note note = note_for(cutoff, input);
+  std::int64_t kept_rows = 0;
+  std::int64_t kept_links = 0;
+  if (base_.snapshots > 0) {
+    const bw::TableReader catalog(paths.catalog);
+    check_same_columns(catalog, *outputs.catalog.output());
+    outputs.sequel = Sequel(catalog, *input.source, first_snapshot(), base_.overlap(gap_));
+    kept_rows = outputs.sequel.kept_rows();
+    const bool may_be_either = first_snapshot() > 0 && base_.times.empty() && has_skipped_;
+    if (may_be_either && kept_rows == outputs.sequel.rows_before()) {
+      refuse_to_append(paths.catalog,
+                       "its last snapshot has neither a time nor eddies, by which to find it among "
+                       "the files; run on the whole record without --append");
+    }
+    if (paths.links)
+      kept_links = rows_before_id(bw::TableReader(*paths.links), outputs.sequel.first_id());
+  }
+  note.tracks = outputs.sequel.digest_of_tracks();
+  const auto succession = [&](const std::string& path, std::int64_t kept) {
+    return bw::detail::Succession{
+        note.text(), appends_ ? std::optional(earlier_.at(path).stamp) : std::nullopt, kept};
+  };
+  set_succession(*outputs.catalog.output(), succession(paths.catalog, kept_rows));
+  if (outputs.links && paths.links)
+    set_succession(*outputs.links->output(), succession(*paths.links, kept_links));
+  if (paths.labels) outputs.succession_of_labels = succession(*paths.labels, first_snapshot());
+}
+
+}  // namespace census

@@ -1,0 +1,51 @@
+#pragma once
+
+// Plans --append, and gives the outputs of any census of files the notes that it will need.
+//
+// Outputs are published one after another, so a job that is killed may leave some ahead of the
+// others. The next goes on from the one that is furthest behind, and cuts the others back to that.
+
+#include "census/append/note.hpp"
+#include "census/atlas_options.hpp"
+#include "census/input/input.hpp"
+#include "census/outputs.hpp"
+
+namespace census {
+
+// Its calls are in the order of their use, and throw bw::BadInput.
+class Appender {
+ public:
+  // `paths` has an entry for each cutoff.
+  Appender(bool appends, std::vector<OutputPaths> paths, const Criteria& criteria,
+           const bw::ModelOptions& options);
+
+  std::int64_t snapshots_to_skip(Axes& axes);  // for bw::Selection
+  std::int64_t first_snapshot() const { return base_.snapshots - base_.overlap(gap_); }
+  void prepare(Outputs& outputs, std::size_t cutoff, const Input& input) const;
+
+ private:
+  struct Earlier {
+    std::string stamp;
+    std::optional<Note> note;  // unless there is no such output
+  };
+
+  void find(const std::string& path, const Settings& settings);
+  std::optional<Extent> base_of_repeated_job(const Axes& axes) const;
+  void check_outputs_agree() const;
+  Note note_for(std::size_t cutoff, const Input& input) const;
+
+  const bool appends_;
+  const std::vector<OutputPaths> paths_;
+  const std::int64_t gap_;
+  const bool ignores_dates_;
+  std::vector<Settings> settings_;          // by cutoff
+  std::map<std::string, Earlier> earlier_;  // by path
+  std::string behind_path_;                 // of the outputs that exist, the one with the least
+  Note behind_;
+
+  Extent base_;               // that the job goes on from
+  Extent end_;                // and that it will reach
+  bool has_skipped_ = false;  // some snapshots of the files
+};
+
+}  // namespace census

@@ -1,0 +1,97 @@
+#include "census/append/joining.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <blockwork/io/calendar.hpp>
+
+namespace census {
+namespace {
+
+std::string name_of(double time, const Axes& axes) {
+  return bw::format_date(time, axes.time.units, axes.calendar).value_or(fmt::format("{}", time));
+}
+
+// Converting a time may have rounded it, so it is enough that the nearest has the same date.
+std::int64_t find_by_time(const Joining& joining, const Extent& base, const Axes& axes) {
+  const std::vector<double>& times = axes.time.values;
+  const std::string wanted = name_of(base.times.back(), axes);
+  const auto distance = [&](double time) { return std::abs(time - base.times.back()); };
+  const auto nearest = std::ranges::min_element(times, {}, distance);
+  if (name_of(*nearest, axes) != wanted) {
+    refuse_to_append(
+        joining.path,
+        fmt::format("its last snapshot, of {}, is not among those of the files, from {} "
+                    "to {}; give that one too",
+                    wanted, name_of(times.front(), axes), name_of(times.back(), axes)));
+  }
+  const std::int64_t count = nearest - times.begin() + 1;
+  const bool is_whole = times.front() == joining.note.first_time;
+  if (count > base.snapshots || (is_whole && count < base.snapshots)) {
+    refuse_to_append(joining.path,
+                     fmt::format("it has {} snapshots up to {}, but the files have {}; run on the "
+                                 "whole record without --append",
+                                 base.snapshots, wanted, count));
+  }
+  return count - base.overlap(joining.gap);
+}
+
+// Without dates that rise, files that are enough for the whole record are taken for that.
+std::int64_t find_by_count(const Joining& joining, const Extent& base, const Axes& axes) {
+  const std::int64_t overlap = base.overlap(joining.gap);
+  for (const std::int64_t count : {base.snapshots, overlap}) {
+    if (count > axes.snapshots) continue;
+    if (base.times.empty() ||
+        name_of(axes.time.values[count - 1], axes) == name_of(base.times.back(), axes)) {
+      return count - overlap;
+    }
+  }
+  refuse_to_append(joining.path, "the files lack its last snapshot; give the whole record");
+}
+
+}  // namespace
+
+void Joining::convert_times(Axes& axes) const {
+  if (axes.time.values.empty() != note.now.times.empty() ||
+      !bw::convert_times(axes.time.values, axes.time.units, axes.calendar, note.time_units,
+                         note.calendar)) {
+    const auto describe = [](bool has_none, const std::string& units, const std::string& calendar) {
+      if (has_none) return std::string("no times");
+      return fmt::format("times in '{}'{}", units, calendar.empty() ? "" : " (" + calendar + ")");
+    };
+    refuse_to_append(
+        path, fmt::format("it has {}, but the files have {}; give files of its record",
+                          describe(note.now.times.empty(), note.time_units, note.calendar),
+                          describe(axes.time.values.empty(), axes.time.units, axes.calendar)));
+  }
+  axes.time.units = note.time_units;
+  axes.calendar = note.calendar;
+}
+
+std::int64_t Joining::find_start(const Extent& base, const Axes& axes) const {
+  if (base.snapshots == 0) {  // The output has more than that, which is all to be made again.
+    const bool is_whole = note.now.times.empty() ? axes.snapshots == note.now.snapshots
+                                                 : axes.time.values.front() == note.first_time;
+    if (is_whole) return 0;
+    refuse_to_append(path, "another of its outputs is missing; give the whole record");
+  }
+  const std::int64_t start = ignores_dates || base.times.empty() ? find_by_count(*this, base, axes)
+                                                                 : find_by_time(*this, base, axes);
+  if (start >= 0) return start;
+  refuse_to_append(
+      path, fmt::format("--gap {} needs its last {} snapshots; begin the files {} earlier", gap,
+                        base.overlap(gap), -start));
+}
+
+std::vector<double> Joining::join_times(const Extent& base, std::int64_t start, Axes& axes) const {
+  if (base.times.empty()) return axes.time.values;
+  std::vector<double> times(base.times.begin(), base.times.end() - 2);
+  const std::int64_t shift = start - std::ssize(times);
+  times.insert(times.end(), axes.time.values.begin() + start, axes.time.values.end());
+  if (ignores_dates) return times;
+  axes.time_gaps = bw::gaps_in_time(times, axes.time.units);
+  for (std::int64_t& snapshot : axes.time_gaps) snapshot += shift;
+  return times;
+}
+
+}  // namespace census

@@ -1,0 +1,23 @@
+#pragma once
+
+// Finds the end of an earlier census among the snapshots of the files.
+
+#include "census/append/note.hpp"
+
+namespace census {
+
+struct Joining {
+  const std::string& path;  // of the output, for messages
+  const Note& note;         // which that has
+  std::int64_t gap = 0;
+  bool ignores_dates = false;
+
+  // Gives the times the note's units. It and the next throw bw::BadInput.
+  void convert_times(Axes& axes) const;
+  // The files' snapshot with which a job begins that goes on from `base`.
+  std::int64_t find_start(const Extent& base, const Axes& axes) const;
+  // Sets the gaps to those of the whole record. Returns its times, from a few before `start` on.
+  std::vector<double> join_times(const Extent& base, std::int64_t start, Axes& axes) const;
+};
+
+}  // namespace census

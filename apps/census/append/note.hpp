@@ -1,0 +1,50 @@
+#pragma once
+
+// What every output of a census of files keeps for a later --append. Every later release must read
+// it: docs/spec/append-note.md defines the format.
+
+#include <map>
+#include <optional>
+#include <span>
+
+#include "census/geometry.hpp"
+
+namespace census {
+
+// How far a census has come. The next one begins `gap` snapshots before its last.
+struct Extent {
+  std::int64_t snapshots = 0;
+  // That of the snapshot where the next begins, after those of up to nine before it; and that of
+  // the last. There are none unless all snapshots have one.
+  std::vector<double> times{};
+
+  // `times` end with that of the last snapshot.
+  static Extent of(std::int64_t snapshots, std::span<const double> times, std::int64_t gap);
+  std::int64_t overlap(std::int64_t gap) const { return std::min(snapshots, gap + 1); }
+  bool operator==(const Extent&) const = default;
+};
+
+using Settings = std::map<std::string, std::string>;  // by the names of their options
+
+struct Note {
+  Settings settings;
+  std::string velocities;
+  std::string grid;
+  std::string time_units;
+  std::string calendar;
+  double first_time = 0;
+  Extent now;
+  // Only if --append wrote it: what it went on from, and a digest of the tracks that it continued.
+  std::optional<Extent> before{};
+  std::string tracks{};
+
+  std::string text() const;
+  static Note parse(const std::string& text, const std::string& path);  // throws bw::BadInput
+};
+
+std::string digest_of(std::span<const std::int64_t> numbers);
+std::string describe_grid(const Axes& axes);
+
+[[noreturn]] void refuse_to_append(const std::string& path, const std::string& why);
+
+}  // namespace census

@@ -1,0 +1,37 @@
+#pragma once
+
+// Lets a sliding job publish an output that begins with a part of the one that it replaces. The
+// earlier output is never written to, so it stays whole until the new one takes its name. See
+// journal/appending.md. Link with Blockwork::io.
+
+#include <blockwork/output.hpp>
+
+namespace bw::detail {
+
+struct EarlierOutput {
+  std::string stamp;  // differs from that of any other version; empty if there is no output
+  std::string note;   // as its job gave it; empty if it has none
+};
+
+// Throws BadInput if what has that name is not a job's output, or has been edited.
+EarlierOutput find_earlier_output(const std::string& path);
+
+struct Succession {
+  // For the next job. It is kept with the output, and is printable ASCII without blanks.
+  std::string note;
+  // If set, the job fails unless what it replaces has this stamp, or else has the same note, as it
+  // does if this job has been published before.
+  std::optional<std::string> replaced_stamp{};
+  // So many of that one's rows come first; for a field, positions along its first dimension. They
+  // must have the same columns or variables. In Parquet, only a table of int64 can keep a part of a
+  // row group.
+  std::int64_t kept = 0;
+};
+
+// For a table or a field, once it has been declared, and before it is given to the job.
+void set_succession(Output& output, Succession succession);
+
+// Whether another launch or machine may have published the job that this process is about to run.
+bool may_have_been_published();
+
+}  // namespace bw::detail

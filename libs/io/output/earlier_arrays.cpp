@@ -1,0 +1,119 @@
+#include "io/output/earlier_arrays.hpp"
+
+#include <fmt/format.h>
+
+#include "base/threads.hpp"
+#include "io/output/chunk_grid.hpp"
+
+namespace bw::io {
+
+EarlierArrays::EarlierArrays(const Destination& destination)
+    : destination_(destination),
+      file_(std::make_shared<DataFile>(Dataset({destination.path()}).files().front())) {}
+
+StoredArray EarlierArrays::open(const std::string& name) const {
+  const VariableInfo* const info = file_->find(name);
+  if (info == nullptr) refuse(file_->path(), fmt::format("has no variable '{}'", name));
+  return {{file_, &file_->index()}, static_cast<std::size_t>(info - file_->variables().data())};
+}
+
+StoredArray EarlierArrays::open(const ArrayDescription& array) const {
+  StoredArray stored = open(array.name);
+  const Coords& shape = stored.shape();
+  if (element_type(stored.encoding().type()) != array.type || stored.encoding().swapped ||
+      shape[0] < kept_ ||
+      !std::equal(shape.begin() + 1, shape.end(), array.shape.begin() + 1, array.shape.end())) {
+    refuse(file_->path(), fmt::format("'{}' has another type or shape", array.name));
+  }
+  return stored;
+}
+
+Coords EarlierArrays::chunk_shape(const std::string& name) const {
+  return open(name).chunk_shape();
+}
+
+Bytes EarlierArrays::values(const ArrayDescription& array, std::int64_t first,
+                            std::int64_t end) const {
+  const StoredArray stored = open(array);
+  const Box wanted{{first}, {end}};
+  const Bytes decoded(stored.decoded_bytes());
+  Bytes all(wanted.cells() * array.type.bytes);
+  for (const std::int64_t chunk : stored.chunks_in(wanted)) {
+    stored.load(chunk, {decoded.data(), decoded.size()});
+    const Box box = stored.chunk_box(chunk);
+    copy_cells(box.intersect(wanted), box, decoded.data(), wanted, all.data(), array.type.bytes);
+    destination_.count_progress();
+  }
+  return all;
+}
+
+void EarlierArrays::lengthen(DatasetDescription& dataset) const {
+  const std::string dimension = dataset.arrays.front().dimensions.front();
+  for (ArrayDescription& array : dataset.arrays) {
+    if (array.dimensions.empty() || array.dimensions.front() != dimension) continue;
+    if (array.chunk.empty()) {
+      BW_REQUIRE(array.shape.size() == 1);
+      array.values = Bytes::joined(std::vector{values(array, 0, kept_), array.values});
+    }
+    array.shape.front() += kept_;
+  }
+}
+
+// Calls `write` with each kept position of the chunk, and a chunk of that position alone.
+void EarlierArrays::copy_chunk(const StoredArray& stored, std::int64_t chunk,
+                               const ArrayDescription& array,
+                               const std::function<void(std::int64_t, Bytes)>& write) const {
+  const Box box = stored.chunk_box(chunk);
+  destination_.count_progress();
+  if (stored.chunk_shape()[0] == 1) {
+    const ChunkLocation location = stored.locate(chunk);
+    if (!location.file) refuse(file_->path(), "lacks a chunk");
+    const Bytes encoded(location.bytes);
+    StoredArray::read(location, {encoded.data(), encoded.size()});
+    return write(box.lower[0], encoded);
+  }
+  std::vector<std::byte> cells(stored.decoded_bytes());
+  stored.load(chunk, cells);
+  const std::size_t bytes = cells.size() / stored.chunk_shape()[0];
+  for (std::int64_t at = box.lower[0]; at < std::min(box.upper[0], kept_); ++at) {
+    const auto of_one = std::span(cells).subspan((at - box.lower[0]) * bytes, bytes);
+    write(at, encode_chunk(destination_.format(), false, of_one, array.type));
+  }
+}
+
+void EarlierArrays::write_kept_chunks(const DatasetDescription& dataset,
+                                      ArrayWriter& writer) const {
+  std::vector<std::pair<std::size_t, Shape>> unchanged;
+  for (std::size_t index = 0; index < dataset.arrays.size(); ++index) {
+    const ArrayDescription& array = dataset.arrays[index];
+    if (array.chunk.empty()) continue;
+    const StoredArray stored = open(array);
+    const Coords& shape = stored.chunk_shape();
+    if (!std::equal(shape.begin() + 1, shape.end(), array.chunk.begin() + 1)) {
+      refuse(file_->path(), fmt::format("'{}' has other chunks", array.name));
+    }
+    const auto position_of = [&](std::int64_t chunk) {
+      const Coords first = stored.chunk_box(chunk).lower;
+      Shape position = array.chunk;
+      std::ranges::transform(first, position, position.begin(), std::divides());
+      return position;
+    };
+    Box kept{stored.chunk_box(0).lower, stored.shape()};
+    kept.upper[0] = kept_;
+    const std::vector<std::int64_t> chunks = stored.chunks_in(kept);
+    if (shape[0] == 1 && destination_.format() == Format::zarr) {
+      for (const std::int64_t chunk : chunks) unchanged.emplace_back(index, position_of(chunk));
+      continue;
+    }
+    in_parallel(chunks.size(), destination_.writing_threads(), [&](std::size_t i) {
+      Shape position = position_of(chunks[i]);
+      copy_chunk(stored, chunks[i], array, [&](std::int64_t at, Bytes encoded) {
+        position.front() = at;
+        writer.write_chunk(index, position, {std::move(encoded)});
+      });
+    });
+  }
+  if (!unchanged.empty()) writer.keep_chunks(unchanged);
+}
+
+}  // namespace bw::io

@@ -1,0 +1,67 @@
+#include "io/output/succession.hpp"
+
+#include <fmt/format.h>
+
+#include <blockwork/io/dataset.hpp>
+#include <blockwork/io/table_reader.hpp>
+
+namespace bw {
+namespace io {
+namespace {
+
+std::string note_of(const Destination& destination, const Occupant& occupant) {
+  if (destination.format() == Format::csv) return occupant.note ? occupant.note() : "";
+  const Attributes all = destination.format() == Format::parquet
+                             ? TableReader(destination.path()).attributes()
+                             : Dataset({destination.path()}).files().front().attributes();
+  return all.contains(note_attribute) ? all.at(note_attribute).text : "";
+}
+
+bool has_own_note(const Destination& destination) try {
+  const std::optional<Occupant> occupant = destination.area().occupant();
+  return occupant && note_of(destination, *occupant) == destination.succession().note;
+} catch (const BadInput&) {
+  return false;
+}
+
+}  // namespace
+
+void check_succession(const Destination& destination, const std::string& stamp) {
+  if (destination.succession().replaced_stamp.value_or(stamp) == stamp) return;
+  if (has_own_note(destination)) return;
+  destination.fail(
+      "another job or program has changed it since this job began to append to it; start a new "
+      "job");
+}
+
+void copy_earlier_output(const Destination& destination, const std::function<void()>& copy) try {
+  if (destination.succession().kept == 0) return;
+  check_succession(destination, destination.area().occupant().value_or(Occupant()).stamp);
+  copy();
+} catch (const BadInput& error) {
+  destination.fail(error.what());
+}
+
+}  // namespace io
+
+detail::EarlierOutput detail::find_earlier_output(const std::string& path) {
+  const io::Destination destination(path);
+  const std::optional<io::Occupant> occupant = destination.area().occupant();
+  if (!occupant || (occupant->obstacle.empty() && occupant->is_empty)) return {};
+  if (!occupant->obstacle.empty()) {
+    throw BadInput(fmt::format("cannot append to {}: {}", path, occupant->obstacle));
+  }
+  if (!occupant->is_intact(io::Scrutiny::at_the_start)) {
+    throw BadInput(fmt::format(
+        "cannot append to {}: no job wrote it under that name, or it has been edited since; move "
+        "it away, and run on the whole record",
+        path));
+  }
+  return {occupant->stamp, io::note_of(destination, *occupant)};
+}
+
+void detail::set_succession(Output& output, Succession succession) {
+  dynamic_cast<io::Successor&>(output).set_succession(std::move(succession));
+}
+
+}  // namespace bw
