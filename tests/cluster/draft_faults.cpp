@@ -9,6 +9,7 @@
 //                             call that will give the draft the name
 //   DRAFT_NO_LINKS=1          there are no hard links to a draft
 //   DRAFT_DIE_IF_VACANT=1     the process is killed as soon as it has moved an output away
+//   DRAFT_DIE_AT_EXCHANGE=N   the process is killed just before its Nth exchange of two names
 //   DRAFT_HUNG=FILE           rmdir hangs in the process whose id is in that link
 //   DRAFT_FULL_FOLDER=FOLDER  a write fails for any file beneath it, while it has one named "full"
 //   DRAFT_FAILED_READ=N       the Nth read of a store's root metadata fails, in each process
@@ -72,6 +73,11 @@ int renameat2(int from_folder, const char* from, int to_folder, const char* to, 
     syscall(SYS_renameat2, AT_FDCWD, folder, to_folder, to, flags & ~RENAME_NOREPLACE);
   }
   if (no_exchange != nullptr) return fail_with(EINVAL);
+  if (const char* nth = std::getenv("DRAFT_DIE_AT_EXCHANGE");
+      nth != nullptr && flags == RENAME_EXCHANGE) {
+    static std::atomic<int> exchanges = 0;
+    if (++exchanges == std::stoi(nth)) raise(SIGKILL);
+  }
   return static_cast<int>(syscall(SYS_renameat2, from_folder, from, to_folder, to, flags));
 }
 

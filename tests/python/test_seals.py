@@ -58,7 +58,11 @@ def crc(polynomial, data):
 def seal_in_format_2(name, files):
     sums = {key: struct.pack("<QQQ", len(data), crc(0xc96c5795d7870f42, data), crc(0x95ac9329ac4bc9b5, data))
             for key, data in files.items()}
-    return "b10c0002" + "{:016x}{:016x}".format(*hash_of_files(name, sums))[8:]
+    seal = 0
+    for key, value in sums.items():
+        high, low = hash_of_files(name, {key: value})
+        seal ^= high << 64 | low
+    return "b10c0002" + f"{seal:032x}"[8:]
 
 
 def files_and_seal(output):

@@ -5,6 +5,9 @@
 #include <blockwork/io/dataset.hpp>
 #include <blockwork/io/table_reader.hpp>
 
+#include "io/output/files.hpp"
+#include "io/output/folder_displaced.hpp"
+
 namespace bw {
 namespace io {
 namespace {
@@ -22,6 +25,25 @@ bool has_own_note(const Destination& destination) try {
   return occupant && note_of(destination, *occupant) == destination.succession().note;
 } catch (const BadInput&) {
   return false;
+}
+
+// Where names cannot be exchanged, a writer moves the earlier output aside first. If it has died
+// just then, a job must not take the vacant name for that of a new output.
+void refuse_if_set_aside(const Destination& destination) {
+  if (destination.is_in_bucket()) return;
+  const fs::path around = fs::absolute(behind_links(destination.path())).parent_path();
+  for (const std::string& area : names_in(around)) {
+    if (!area.ends_with(short_hash(destination.area().output_name()) + "-staged")) continue;
+    for (const std::string& attempt : names_in(around / area)) {
+      for (const std::string& name : names_in(around / area / attempt)) {
+        if (!name.starts_with(aside_prefix)) continue;
+        throw BadInput(
+            fmt::format("cannot append to {0}: a job was stopped while it replaced it; put it "
+                        "back: mv '{1}' '{0}'",
+                        destination.path(), (around / area / attempt / name).native()));
+      }
+    }
+  }
 }
 
 }  // namespace
@@ -47,7 +69,10 @@ void copy_earlier_output(const Destination& destination, const std::function<voi
 detail::EarlierOutput detail::find_earlier_output(const std::string& path) {
   const io::Destination destination(path);
   const std::optional<io::Occupant> occupant = destination.area().occupant();
-  if (!occupant || (occupant->obstacle.empty() && occupant->is_empty)) return {};
+  if (!occupant || (occupant->obstacle.empty() && occupant->is_empty)) {
+    io::refuse_if_set_aside(destination);
+    return {};
+  }
   if (!occupant->obstacle.empty()) {
     throw BadInput(fmt::format("cannot append to {}: {}", path, occupant->obstacle));
   }

@@ -60,6 +60,8 @@ def census(files: "str | os.PathLike | Iterable[str | os.PathLike] | xarray.Data
             `mask="tmask"`, `labels="labels.zarr"`, `map="map.png"`, `measure=["thetao", "so"]`,
             `links="links.csv"`, `gap=2` or `machines=3`. Run options on a script's command line take precedence.
             With a list for `sigma` or `threshold`, each path needs `{sigma}` or `{threshold}` in it.
+            `select={"time": ("2019-02", "2019-06"), "y": (-50, -30)}` reads only those ranges.
+            `append=True` extends `output`, the labels and the links by the files' new snapshots.
 
     Returns:
         The catalog, a row for each eddy (docs/spec/census.md). Its `attrs` hold the outcome. Where
@@ -75,6 +77,8 @@ def census(files: "str | os.PathLike | Iterable[str | os.PathLike] | xarray.Data
     _check_arguments(files, options)
     if isinstance(options.get("measure"), str):
         options["measure"] = [options["measure"]]
+    if isinstance(options.get("select"), Mapping):
+        options["select"] = ",".join(f"{axis}={_range_text(ends)}" for axis, ends in options["select"].items()) or None
     options |= _cutoffs.listed(options)
     output = output and os.path.expanduser(output)
 
@@ -87,6 +91,12 @@ def census(files: "str | os.PathLike | Iterable[str | os.PathLike] | xarray.Data
 
     written = _cutoffs.paths(options, options.get("labels"), options.get("links"), output)
     return _node.run_command_as_job(identity, written, lambda: _catalog(files, output, options, rereadable))
+
+
+def _range_text(ends: Any) -> str:
+    if isinstance(ends, slice) and ends.step is None:
+        ends = ends.start, ends.stop
+    return ":".join("" if end is None else str(end) for end in ends) if isinstance(ends, (tuple, list)) else str(ends)
 
 
 def _check_arguments(files: Any, options: dict[str, Any]) -> None:
