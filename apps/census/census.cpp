@@ -235,6 +235,7 @@ void run(Request& request, bw::RunOptions options, Headers headers) {
   const std::unique_ptr<Source>& source = input.source;
   request.criteria.zero_is_land = input.zero_is_land;
   std::ranges::copy(input.announcements, std::back_inserter(options.announcements));
+  if (request.append) options.announcements.push_back(appender.announcement());
   CensusConfig config{*source, request.criteria,
                       choose_layout(*source, request.criteria, request.layout, options.resources()),
                       request.provenance(input)};

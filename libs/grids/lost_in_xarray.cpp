@@ -17,13 +17,20 @@ constexpr std::int64_t min_telling_cells = 8;
 // from about `row` on, or else the middle ones.
 class Plane {
  public:
-  explicit Plane(const Variable& all, std::optional<std::int64_t> row = {})
+  Plane(const Variable& all, const Coordinate1D& x, std::optional<std::int64_t> row = {})
       : columns(all.shape()[ModelAxes::x_axis]) {
+    if (!x.places.empty() && std::ssize(x.places) < columns) {  // one side of a selection's seam
+      const auto is_seam = [](std::int64_t one, std::int64_t next) { return next != one + 1; };
+      const auto last = std::min(std::ranges::adjacent_find(x.places, is_seam), x.places.end() - 1);
+      first_column = x.places.front();
+      columns = *last + 1 - first_column;
+    }
     constexpr std::int64_t max_cells = 1 << 20;
     const std::int64_t all_rows = all.shape()[ModelAxes::y_axis];
     rows = std::clamp<std::int64_t>(max_cells / columns, 1, all_rows);
     first_row = row ? std::min(*row, all_rows - rows) : (all_rows - rows) / 2;
-    cells_ = all.sample<double>({{0, 0, first_row, 0}, {1, 1, first_row + rows, columns}});
+    cells_ = all.sample<double>(
+        {{0, 0, first_row, first_column}, {1, 1, first_row + rows, first_column + columns}});
     values_ = cells_.values();
   }
 
@@ -44,6 +51,7 @@ class Plane {
   std::int64_t rows;
   std::int64_t columns;
   std::int64_t first_row;
+  std::int64_t first_column = 0;
 
  private:
   Array<double> cells_;
@@ -138,13 +146,15 @@ std::optional<double> value_of_land(const Plane& field) {
 // Whether the mask has land under most of the faces that hold a value. Otherwise it is water's.
 bool lies_on_land(const Plane& faces, double value, const Variable& mask) {
   const std::int64_t end = std::min(faces.first_row + faces.rows, mask.shape()[2]);
-  const std::int64_t columns = std::min(faces.columns, mask.shape()[3]);
+  const std::int64_t west = faces.first_column;
+  const std::int64_t east = std::min(west + faces.columns, mask.shape()[3]);
   if (end <= faces.first_row) return false;
-  const Array<double> sea = mask.sample<double>({{0, 0, faces.first_row, 0}, {1, 1, end, columns}});
+  const Array<double> sea = mask.sample<double>({{0, 0, faces.first_row, west}, {1, 1, end, east}});
   std::int64_t majority = 0;
   for (std::int64_t j = faces.first_row; j < end; ++j) {
-    for (std::int64_t i = 0; i < columns; ++i) {
-      if (faces.at(j - faces.first_row, i) == value) majority += sea(0, 0, j, i) >= 0.01 ? -1 : 1;
+    for (std::int64_t i = west; i < east; ++i) {
+      if (faces.at(j - faces.first_row, i - west) == value)
+        majority += sea(0, 0, j, i) >= 0.01 ? -1 : 1;
     }
   }
   return majority > 0;
@@ -175,8 +185,8 @@ void check_stagger_not_lost(const FileVariable& u, const FileVariable& v,
         u.name(), v.name(), trace));
   };
   if (model.is_along_grid() && is_merged_nemo(u, v, cells)) refuse("NEMO's names");
-  const Plane us(model.fields[0].values);
-  const Plane vs(model.fields[1].values);
+  const Plane us(model.fields[0].values, model.axes.x);
+  const Plane vs(model.fields[1].values, model.axes.x);
   if (has_land_of_faces(us, vs, 1) || has_land_of_faces(us, vs, -1)) {
     refuse("their coasts lie on different faces");
   }
@@ -195,7 +205,7 @@ bool may_have_lost_land(const FileVariable& field) {
 void check_land_not_lost(const FileVariable& field, const Variable& values,
                          const CoordinatePair& cells, const ModelGrid& model) {
   if (!may_have_lost_land(field)) return;
-  const Plane plane(values);
+  const Plane plane(values, model.axes.x);
   // xarray gives a `_FillValue` to a field that had none, and NetCDF's default then no longer
   // applies.
   constexpr double default_fill = 9.969209968386869e36;
@@ -211,7 +221,7 @@ void check_land_not_lost(const FileVariable& field, const Variable& values,
   const std::int64_t rows = values.shape()[ModelAxes::y_axis];
   if (!is_roms || plane.rows == rows) return;
   for (std::int64_t row = 0; row < rows; row += plane.rows)
-    check_no_patch(field, Plane(values, row), model, /*has_any_value=*/true);
+    check_no_patch(field, Plane(values, model.axes.x, row), model, /*has_any_value=*/true);
 }
 
 }  // namespace bw::grids

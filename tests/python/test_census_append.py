@@ -210,7 +210,6 @@ def test_a_job_that_is_killed_between_its_outputs(jobs, table, field, exchange, 
 
 def test_a_catalog_that_a_killed_job_has_set_aside_is_not_begun_anew(jobs):
     record = Record(jobs)
-    record.names = "out.csv", *record.names[1:]
     record.words = lambda first, end: ["census", *record.files[first:end], "-o out.csv"]
     record.run(0, 5, faults="")
     assert record.start(4, 9, faults="DRAFT_NO_EXCHANGE=1 DRAFT_DIE_IF_VACANT=1").wait() == -signal.SIGKILL
@@ -260,4 +259,4 @@ def test_from_python(jobs):
     files, output = Record(jobs).files, jobs.folder / "eddies.parquet"
     bw.census(files[:6], output=output, processes=2)
     pd.testing.assert_frame_equal(bw.census(files[5:], output=output, append=True, processes=2),
-                                  bw.census(files, processes=2))
+                                  bw.census(files, output=jobs.folder / "full.parquet", processes=2))

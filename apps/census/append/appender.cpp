@@ -117,6 +117,12 @@ std::int64_t Appender::snapshots_to_skip(Axes& axes) {
   return start;
 }
 
+std::string Appender::announcement() const {
+  if (base_.snapshots == 0) return "there is nothing to append to, so a new catalog is begun";
+  return fmt::format("appending {} to the catalog's {} snapshots", end_.snapshots - base_.snapshots,
+                     base_.snapshots);
+}
+
 void Appender::check_outputs_agree() const {
   const auto is_at_base = [&](const auto& one) {
     return one.second.note.value_or(Note()).now == base_;

@@ -21,6 +21,7 @@ class Appender {
 
   std::int64_t snapshots_to_skip(Axes& axes);  // for bw::Selection
   std::int64_t first_snapshot() const { return base_.snapshots - base_.overlap(gap_); }
+  std::string announcement() const;
   void prepare(Outputs& outputs, std::size_t cutoff, const Input& input) const;
 
  private:

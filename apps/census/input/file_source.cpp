@@ -78,7 +78,8 @@ class FileSource : public Source {
         levels.lower[axis] = box.lower[axis];
         levels.upper[axis] = box.upper[axis];
       }
-      field.values.prefetch_for_all(levels);
+      for (const bw::StoredPart& part : axes().stored_parts(field.values, levels))
+        field.values.prefetch_for_all(part.box);
     }
   }
 
