@@ -9,6 +9,7 @@ import subprocess
 import sys
 
 import analyses
+import append
 import atlas
 import baseline
 import census_speed
@@ -39,7 +40,7 @@ BENCHMARKS = {
     "memory-growth": memory.growth, "memory-limit": memory.limited, "spilling": memory.rivals,
     "full-size": memory.full_size,
     "curvilinear": grids.curvilinear, "labels": grids.labels,
-    "thresholds": atlas.thresholds, "atlas": atlas.additions,
+    "thresholds": atlas.thresholds, "atlas": atlas.additions, "append": append.one_day,
     "death": eddies.death, "even": drill.even, "hot": drill.hot, "commits": drill.commits,
     "all-reduce": drill.all_reduce, "commit-cost": commit_cost.compare,
     "recovery": drill.recovery, "merges": script("merges.py"), "python": script("python_stencil.py"),

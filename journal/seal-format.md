@@ -18,16 +18,16 @@ Every later release must verify both. `tests/python/test_seals.py` computes them
 | | the value of an entry | the seal |
 | --- | --- | --- |
 | format 1, of the first release | It begins as 16 zero bytes. For each range of 4 MiB of the file, it becomes `H(value + H(range))`. For the root's `zarr.json` it is `H(text)`. | the digest |
-| format 2 | Three little-endian numbers of 64 bits: the file's size, and its CRCs with the reflected polynomials `c96c5795d7870f42` (ECMA) and `95ac9329ac4bc9b5` (Jones). Each CRC begins with all ones, and is inverted at the end. | the digest, with `b10c0002` in place of its first eight digits |
+| format 2 | Three little-endian numbers of 64 bits: the file's size, and its CRCs with the reflected polynomials `c96c5795d7870f42` (ECMA) and `95ac9329ac4bc9b5` (Jones). Each CRC begins with all ones, and is inverted at the end. | the XOR of the digests that each entry would give alone, with `b10c0002` in place of its first eight digits |
 
 A seal that begins with `b10c0002` is taken to be of format 2. One seal of format 1 in four billion does so too, and its output is then refused as edited.
 
-A single file has the label `SEAL-TIME`. That is the value of its extended attribute `user.blockwork`, or the end of the name of an empty file `.seal-XXXXXXXX-SEAL-TIME` beside it, where the eight digits are the XXH32 of the name.
+A single file has the label `SEAL-TIME`. That is the value of its extended attribute `user.blockwork`, or the end of the name of a file `.seal-XXXXXXXX-SEAL-TIME` beside it, where the eight digits are the XXH32 of the name.
 `TIME` stands for the file's size and time, and only lets the machines pass a large output unread at the start.
 A store has its seal after the JSON of its root: a line feed, a blank or a tab for each of the 128 bits from the highest down, and another line feed. A tab is a one.
 
-A Parquet folder has only format 2. Each file's entry has its size, and zeros for its CRCs. One more entry, whose key is empty, has the size and the CRCs of all the files joined in the order of their keys.
-The folder holds an empty file `_seal-SEAL-CRCS`, which has no entry. `CRCS` are those two, in 32 hexadecimal digits, so files can be added at the end and sealed without reading the earlier ones.
+A Parquet folder has only format 2, with an entry for each file. It holds an empty file `_seal-SEAL`, which has no entry.
+Because of the XOR, files can be added to a folder or a store, or removed from it, and the result sealed without reading the others. [Appending](appending.md) needs that.
 
 ## In a bucket
 There is only format 1. The value of an entry is made of the MD5s that the server's ETags confirm, and those are already computed where the pieces are made.

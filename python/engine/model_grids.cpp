@@ -86,7 +86,9 @@ void bind_model(nb::module_& module) {
       .def_rw("ignore_dates", &Options::ignore_dates)
       .def_rw("zero_is_land", &Options::zero_is_land);
   module.def("velocity_names", bw::grids::velocity_names);
-  module.def("find_model_grid", bw::find_model_grid);
+  module.def("find_model_grid", [](const bw::Dataset& dataset, const bw::ModelOptions& options) {
+    return bw::find_model_grid(dataset, options);
+  });
   nb::class_<Model>(module, "ModelGrid")
       .def_ro("summary", &Model::summary)
       .def_ro("warnings", &Model::warnings)

@@ -11,7 +11,7 @@ import pytest
 
 CLUSTER = Path(__file__).resolve().parents[1] / "cluster"
 sys.path.append(str(CLUSTER))
-jobs, s3 = map(runpy.run_path(str(CLUSTER / "conftest.py")).get, ["jobs", "s3"])
+jobs, s3, start_node = map(runpy.run_path(str(CLUSTER / "conftest.py")).get, ["jobs", "s3", "start_node"])
 
 
 @pytest.fixture(autouse=True)

@@ -12,7 +12,7 @@ import numpy as np
 import pandas as pd
 import pytest
 import xarray as xr
-from harness import BLOCKWORK, blockwork, wait_until
+from harness import BLOCKWORK, blockwork, wait_until, words
 from oceans import swirls
 from test_census_atlas import check
 
@@ -151,6 +151,17 @@ def test_a_gap_in_time_is_judged_by_the_whole_record_and_files_may_have_their_ow
     record.assert_reaches(7)
 
 
+def test_a_long_record_is_not_inspected_again(jobs, s3):
+    record = Record(jobs, shape=(300, 1, 16, 24))
+    for file in record.files:
+        s3.upload(file)
+    record.run(0, 295, "")
+    s3.faults()
+    record.run(0, 0, "s3://bucket/day???.nc --append")
+    assert s3.counts()["GET"] < 100
+    record.assert_reaches(300)
+
+
 def test_files_without_times_are_counted(jobs):
     record = Record(jobs)
     for file in record.files:
@@ -225,6 +236,16 @@ def test_a_resume_after_publishing_adds_nothing(jobs):
         record.run(first, end)
         jobs.resume(jobs.latest).outcome()
     record.assert_reaches(9)
+
+
+def test_on_separate_machines_of_which_one_comes_after_the_publishing(jobs, start_node):
+    record = Record(jobs, "parquet")
+    record.run(0, 5)
+    program = [BLOCKWORK, *words(*record.words(4, 12), "--append")]
+    for names in "ab", "c":
+        for node in [start_node(name, program, machines=2) for name in names]:
+            assert node.wait() == 0, node.stderr
+    record.assert_reaches(12)
 
 
 @pytest.mark.parametrize("table", ["csv", "parquet"])

@@ -8,7 +8,8 @@ import pytest
 import xarray as xr
 from harness import blockwork
 from oceans import census, check, swirls
-from test_census_grids import noise, write
+from test_census_grids import grid_fields, noise, write
+from test_north_fold import small, waves
 
 import blockwork as bw
 
@@ -69,8 +70,6 @@ def test_all_that_is_read_is_cut_alike(jobs, options, x, columns):
     ("ring2", "nemo", "seam"), ("ring0", "mitgcm", "seam"), ("ring1", "pop", "seam"), ("ring2", "roms", None),
     ("ring2", "nemo", "all")])
 def test_a_curvilinear_grid_is_cut_to_the_box_around_the_ranges(jobs, grid, layout, x):
-    import grid_fields
-
     files, model = write(jobs, grid, layout, noise), grid_fields.GRIDS[grid]
     lon, lat = grid_fields.degrees(model.at(*np.meshgrid(np.arange(model.columns), np.arange(model.rows))))
     middle = round(lon[model.rows // 2, 3 if x == "seam" else model.columns // 2]) + 0.013
@@ -90,6 +89,17 @@ def test_a_curvilinear_grid_is_cut_to_the_box_around_the_ranges(jobs, grid, layo
     cuts = [one.isel({name: along(name, size) for name, size in one.sizes.items() if name[0] in "yx"})
             for one in wholes]
     assert_selects(jobs, files, f"y={south}:{north},x={middle - half}:{middle + half}", cuts)
+
+
+@pytest.mark.parametrize("kind, layout", [("nemo-t", "nemo"), ("pop", "pop")])
+def test_the_north_of_a_tripolar_grid_keeps_its_fold(jobs, kind, layout):
+    model = small(kind, rows=30, around=120)
+    files = write(jobs, model, layout, waves)
+    highest = grid_fields.degrees(model.at(*np.meshgrid(np.arange(model.columns), [2, 3])))[1].max(axis=1)
+    cuts = [xr.load_dataset(path, decode_times=False, decode_coords=False).isel(y=slice(3, None)) for path in files]
+    assert_selects(jobs, files, f"y={highest.mean()}:", cuts, how="--labels labels.nc")
+    assert "folded in the north" in jobs.latest.stderr
+    assert list(xr.load_dataset(jobs.folder / "labels.nc").j) == list(range(3, 30))
 
 
 @pytest.mark.parametrize("calendar, select, first, last", [

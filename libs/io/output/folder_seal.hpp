@@ -3,7 +3,7 @@
 // Seals (seal.hpp) in a file system.
 //
 // A single file has no place for its seal, so that goes on a label: an extended attribute, or where
-// there are none, the name of an empty hidden file beside it. The seal of a Parquet folder is the
+// there are none, the name of a hidden file beside it. The seal of a Parquet folder is the
 // name of an empty file in it, which readers pass over.
 
 #include <sys/stat.h>
