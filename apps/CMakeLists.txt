@@ -1,4 +1,5 @@
 add_subdirectory(arguments)
 add_subdirectory(census)
 add_subdirectory(drill)
+add_subdirectory(tracks)
 add_subdirectory(blockwork)

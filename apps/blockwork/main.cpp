@@ -7,6 +7,7 @@
 #include "commands.hpp"
 #include "drill/drill.hpp"
 #include "runtime/system.hpp"
+#include "tracks/command.hpp"
 
 namespace {
 
@@ -14,6 +15,7 @@ constexpr const char* usage = R"(Usage: blockwork COMMAND ...   (each has --help
        blockwork --version
 
   census    find the eddies in NetCDF files of currents
+  tracks    sort a catalog of eddies into trajectories
   synth     write a made-up field of currents
   drill     a self-checking load, to prove and measure a cluster
   status    how a job is going
@@ -35,6 +37,7 @@ int run_job(int argc, char** argv, int (*job)(bw::RunOptions)) {
 int dispatch(int argc, char** argv) {
   const std::map<std::string, std::function<int(const command::Words&)>> commands = {
       {"census", [&](auto&) { return run_job(argc, argv, census::main); }},
+      {"tracks", [&](auto&) { return run_job(argc, argv, tracks::main); }},
       {"drill", [&](auto&) { return run_job(argc, argv, drill::main); }},
       {"synth", census::synth_main},
       {"status", command::status},

@@ -6,6 +6,7 @@ import ssl as _ssl  # noqa: F401
 
 from ._plans._block import Answer, Block, Merged, PlanContext, Outbox, RoutedOutbox
 from ._eddies._census import census
+from ._eddies._tracks import tracks
 from ._reading._datasets import Dataset, Variable, open
 from ._engine import Links
 from ._errors import BadInput, JobFailed
@@ -26,7 +27,7 @@ from ._calls._statistics import histogram, quantile, reduce, top
 
 __all__ = [
     "Answer", "BadInput", "Block", "Grid", "Job", "JobFailed", "Links", "Merged", "PlanContext", "Outbox",
-    "RoutedOutbox", "Result", "Table", "Windows", "arguments", "census",
+    "RoutedOutbox", "Result", "Table", "Windows", "arguments", "census", "tracks",
     "CurvilinearGrid", "ModelGrid", "faces_to_cells",
     "Dataset", "Variable", "open",
     "advect", "histogram", "label", "link", "map_overlap", "persistence", "quantile", "reduce", "top",

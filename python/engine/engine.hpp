@@ -53,6 +53,7 @@ void bind_outputs(nb::module_& module, nb::class_<Job>& job);
 void bind_launch(nb::module_& module, nb::class_<Job>& job);
 void bind_sliding(nb::class_<Job>& job);
 void bind_statistics(nb::module_& module);
+void bind_tracks(nb::module_& module);
 void swap_ghosts(Job& job, Callback arrays_of, bw::Neighbors neighbors);
 
 // Rethrows a callback's exception as one that the engine reports, with the analyst's traceback.

@@ -62,6 +62,7 @@ NB_MODULE(_engine, module) {
   engine::bind_launch(module, job);
   engine::bind_label(module);
   engine::bind_label_links(module);
+  engine::bind_tracks(module);
   engine::bind_particles(module);
   engine::bind_persistence(module);
 }

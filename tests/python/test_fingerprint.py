@@ -610,6 +610,9 @@ ARGUMENTS = {
     bw.persistence: CALL | PERSISTENCE,
     bw.quantile: dict(CALL, q=(0, 1)),
     bw.reduce: dict(CALL | REDUCE, output=OUTPUTS),
+    bw.tracks: dict(catalog=("a.csv", "b.csv"), output=("a.nc", None), min_length=ONE_OR_TWO, links=(None, "b.csv"),
+                    format=("cf", "py-eddy-tracker"), polarity=(None, "cyclonic"), calendar=(None, "noleap"),
+                    xy_units=(None, "degrees")),
     bw.top: dict(CALL, k=ONE_OR_TWO),
 }
 # These change no answer; or they are the census, which is a command, and the functions that start no job.
@@ -676,11 +679,14 @@ def test_every_argument_of_every_step_counts(function, tmp_path, monkeypatch):
 
     monkeypatch.setattr(bw.Job, "_launch", launch)
     monkeypatch.chdir(tmp_path)
+    for name in ("a.csv", "b.csv") if function is bw.tracks else ():
+        (tmp_path / name).write_text("id,track,snapshot,x,y,radius,area,polarity,next,overlap,gap\n")
     usual = {name: values[0] for name, values in ARGUMENTS[function].items()}
     first = identity_with(function, usual)
     assert identity_with(function, usual) == first
     assert [name for name, (_, other) in ARGUMENTS[function].items()
-            if identity_with(function, usual | {name: other}) == first] == []
+            if (function, name) != (bw.tracks, "output")  # which has only one format
+            and identity_with(function, usual | {name: other}) == first] == []
 
 
 class Settings:

@@ -24,7 +24,7 @@ struct ArrayDescription {
 struct DatasetDescription {
   Attributes attributes;
   std::vector<ArrayDescription> arrays;
-  // The arrays have one dimension, whose length is known only at the end.
+  // Each array has one dimension, whose length is known only at the end.
   bool is_table = false;
 };
 
@@ -40,6 +40,13 @@ class ArrayWriter {
       std::span<const std::pair<std::size_t, Shape>> /*arrays_and_positions*/) {
     BW_REQUIRE(false);
   }
+
+  // These two are only for NetCDF. The first gives the length of a table's second dimension. The
+  // second is a vacant name beside the draft, for a temporary file.
+  virtual void set_rows_along(const std::string& /*dimension*/, std::int64_t /*rows*/) {
+    BW_REQUIRE(false);
+  }
+  virtual fs::path scratch_path() const { return {}; }
 
   // As that of DraftWriter. `rows` is the length of a table, and means nothing otherwise.
   virtual Draft& complete(std::int64_t rows) = 0;

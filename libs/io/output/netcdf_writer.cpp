@@ -239,6 +239,12 @@ class NetcdfWriter final : public ArrayWriter {
     handle_.keep_disk_near(handle_.size());
   }
 
+  void set_rows_along(const std::string& dimension, std::int64_t rows) override {
+    rows_along_[dimension] = rows;
+  }
+
+  fs::path scratch_path() const override { return draft_->path().string() + ".scratch"; }
+
   Draft& complete(std::int64_t rows) override {
     const std::lock_guard lock(libraries_mutex);
     H5Eset_auto2(H5E_DEFAULT, nullptr, nullptr);
@@ -285,12 +291,18 @@ class NetcdfWriter final : public ArrayWriter {
 
   // HDF5 rewrites each column's last chunk, so those are checked now, and then forgotten.
   void shorten_to(hsize_t rows) {
+    std::vector<hsize_t> lengths;
+    for (const ArrayDescription& array : description_.arrays) {
+      lengths.push_back(rows_along_.try_emplace(array.dimensions[0], rows).first->second);
+    }
     const auto last = std::ranges::partition(chunks_, [&](const Chunk& chunk) {
-      return chunk.first[0] + description_.arrays[chunk.array].chunk[0] <= rows;
+      return chunk.first[0] + description_.arrays[chunk.array].chunk[0] <= lengths[chunk.array];
     });
     open_and_check(last);
     chunks_.erase(last.begin(), last.end());
-    for (const hid_t array : arrays_) checked(H5Dset_extent(array, &rows));
+    for (std::size_t i = 0; i < arrays_.size(); ++i) {
+      checked(H5Dset_extent(arrays_[i], &lengths[i]));
+    }
     close_or_fail();
   }
 
@@ -389,6 +401,7 @@ class NetcdfWriter final : public ArrayWriter {
   std::vector<hid_t> arrays_;
   std::vector<hsize_t> lengths_;  // of a table's columns
   std::vector<Chunk> chunks_;     // that have been written
+  std::map<std::string, hsize_t> rows_along_;
   std::uint64_t slack_bytes_ = 0;
 };
 

@@ -37,7 +37,9 @@ bool parse(std::string_view field, std::string& word) {
   return true;
 }
 
-bool parse(std::string_view field, auto& number) {
+template <class Number>
+bool parse(std::string_view field, Number& number) {
+  if (std::is_floating_point_v<Number> && field.empty()) field = "nan";  // as pandas saves it
   const char* const end = field.data() + field.size();
   const auto [stop, error] = std::from_chars(field.data(), end, number);
   return error == std::errc() && stop == end;
