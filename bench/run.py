@@ -39,7 +39,7 @@ BENCHMARKS = {
     "memory-growth": memory.growth, "memory-limit": memory.limited, "spilling": memory.rivals,
     "full-size": memory.full_size,
     "curvilinear": grids.curvilinear, "labels": grids.labels,
-    "thresholds": atlas.thresholds, "atlas": atlas.additions,
+    "thresholds": atlas.thresholds, "atlas": atlas.additions, "tracks": trajectories.run,
     "death": eddies.death, "even": drill.even, "hot": drill.hot, "commits": drill.commits,
     "all-reduce": drill.all_reduce, "commit-cost": commit_cost.compare,
     "recovery": drill.recovery, "merges": script("merges.py"), "python": script("python_stencil.py"),
