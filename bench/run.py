@@ -9,6 +9,7 @@ import subprocess
 import sys
 
 import analyses
+import append
 import atlas
 import baseline
 import census_speed
@@ -26,6 +27,7 @@ import output
 import reading
 import sliding
 import slow_machine
+import trajectories
 import wheel_speed
 from harness import ROOT, SCRATCH
 
@@ -39,7 +41,8 @@ BENCHMARKS = {
     "memory-growth": memory.growth, "memory-limit": memory.limited, "spilling": memory.rivals,
     "full-size": memory.full_size,
     "curvilinear": grids.curvilinear, "labels": grids.labels,
-    "thresholds": atlas.thresholds, "atlas": atlas.additions, "tracks": trajectories.run,
+    "thresholds": atlas.thresholds, "atlas": atlas.additions, "append": append.one_day,
+    "tracks": trajectories.run,
     "death": eddies.death, "even": drill.even, "hot": drill.hot, "commits": drill.commits,
     "all-reduce": drill.all_reduce, "commit-cost": commit_cost.compare,
     "recovery": drill.recovery, "merges": script("merges.py"), "python": script("python_stencil.py"),

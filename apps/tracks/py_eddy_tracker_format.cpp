@@ -87,7 +87,7 @@ bw::RaggedLayout py_eddy_tracker_layout(const Catalog& catalog, const Options& o
           rows.push_back(word(left == 0 ? now[k] : std::lerp(now[k], before[k], back)));
         }
         rows.insert(rows.end(), {number, eddy[at_snapshot] - left - birth, left > 0 ? 1 : 0,
-                                 -track[0][polarity]});
+                                 -eddy[polarity]});
       }
       before = now;
     }

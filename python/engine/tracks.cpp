@@ -26,9 +26,10 @@ void bind_tracks(nb::module_& module) {
       .def(
           "__init__",
           [](tracks::Plan* self, const tracks::Options& options, const bw::RunOptions& run) {
+            const nb::gil_scoped_release reading;
             new (self) tracks::Plan(options, run.resources());
           },
-          nb::call_guard<Interruptible, nb::gil_scoped_release>())
+          nb::call_guard<Interruptible>())
       .def_prop_ro("part_count", &tracks::Plan::part_count)
       .def_prop_ro("parts_per_window", &tracks::Plan::parts_per_window)
       .def("declare", declare)

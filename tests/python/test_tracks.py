@@ -1,7 +1,6 @@
 """`blockwork tracks` and `bw.tracks` give what pandas makes of the same catalog."""
 
 import runpy
-import signal
 import sys
 import tarfile
 from pathlib import Path
@@ -133,8 +132,10 @@ def test_a_plane_without_dates(jobs):
 def test_catalogs_of_the_first_release(jobs):
     with tarfile.open(Path(__file__).with_name("outputs-of-format-1.tar.xz")) as archive:
         archive.extractall(jobs.folder)
-    for ending in "csv", "nc", "zarr":
-        check(run(jobs, f"out.{ending}"), *expected(jobs.folder / "out.nc"), ending != "csv")
+    eddies = load(jobs.folder / "out.nc").to_dataframe()
+    check(run(jobs, "out.csv"), *expected(eddies.drop(columns="time")), False)
+    for name in "out.nc", "out.zarr":
+        check(run(jobs, name), *expected(eddies))
 
 
 def test_a_selection_that_pandas_has_saved(jobs, atlas):
@@ -160,13 +161,15 @@ def test_the_format_of_py_eddy_tracker(jobs, atlas):
     """tests/soak/track_readers.sh opens it with that program."""
     found = load(run(jobs, atlas / "eddies.parquet", "--format py-eddy-tracker --polarity cyclonic --links",
                      atlas / "links.nc")).to_dataframe()
-    obs = expected(atlas / "eddies.nc", atlas / "links.nc")[0].query("polarity == 1")
+    obs = expected(atlas / "eddies.nc", atlas / "links.nc")[0]
+    obs = obs[obs.groupby("track").polarity.transform("first") == 1]
     seen, steps = found[found.observation_flag == 0], found.groupby("track")[["time", "longitude"]].diff().dropna()
     np.testing.assert_allclose(
         [seen.time, seen.longitude % 360, seen.latitude, seen.effective_radius, seen.effective_area, seen.track],
         [obs.time, obs.x % 360, obs.y, obs.radius, obs.area, obs.track.factorize()[0]], 1e-12, 1e-9)
     assert len(found) > len(seen) and (steps.time == 86400).all() and (steps.longitude.abs() < 180).all()
-    assert (found.observation_number == found.groupby("track").cumcount()).all() and (found.cyclonic_type == -1).all()
+    assert (found.observation_number == found.groupby("track").cumcount()).all()
+    np.testing.assert_array_equal(seen.cyclonic_type, -obs.polarity)
 
 
 def test_in_python(atlas, tmp_path, s3, monkeypatch):
@@ -206,7 +209,7 @@ def test_a_catalog_larger_than_memory(jobs, death):
 
 @pytest.mark.parametrize("in_python", [False, True])
 def test_it_resumes_unasked(jobs, script, atlas, in_python):
-    """The job cannot end while it waits for its frozen machine."""
+    """The job cannot end by itself, since both of its machines freeze."""
     catalog, links = atlas / "eddies.parquet", atlas / "links.nc"
     layout = "--machines 2 --processes 1 --commit every --freeze m1@5 --failure-timeout 60"
     if in_python:
@@ -214,8 +217,8 @@ def test_it_resumes_unasked(jobs, script, atlas, in_python):
         job = jobs.start(path, layout, "--freeze m0@5", program=sys.executable)
     else:
         job = jobs.start("tracks", catalog, "-o tracks.nc --links", links, layout, "--freeze m0@5")
-    pid = job.wait_for(lambda status: status["machines"][0]["pids"])["machines"][0]["pids"][0]
-    wait_until(lambda: "(stopped)" in Path(f"/proc/{pid}/status").read_text(), f"signal {signal.SIGSTOP}")
+    pid = job.wait_for(lambda status: status["machines"] and status["machines"][0]["pids"])["machines"][0]["pids"][0]
+    wait_until(lambda: "(stopped)" in Path(f"/proc/{pid}/status").read_text(), "a frozen machine")
     job.kill()
     assert not (jobs.folder / "tracks.nc").exists() and jobs.resume(job).wait() == 0, jobs.latest.stderr
     check(jobs.folder / "tracks.nc", *expected(atlas / "eddies.nc", links))

@@ -17,8 +17,9 @@ def with_py_eddy_tracker(path, ours):
     np.testing.assert_array_equal(atlas.time[seen], ours["time"] + 18628)  # the days from 1950 to 2001
     np.testing.assert_array_equal(atlas.type_cyc[seen], -ours["polarity"])
     np.testing.assert_allclose(atlas.radius_e[seen], ours["radius"], 1e-6)
-    # It has float32 positions, and a slightly smaller Earth.
-    np.testing.assert_allclose(np.bincount(atlas.track, atlas.distance_to_next()), ours["distance"], 1e-5, 30)
+    # It has float32 positions and a slightly smaller Earth. Interpolated eddies lie off the great circle.
+    whole, distances = atlas.nb_obs_by_track == ours["length"], np.bincount(atlas.track, atlas.distance_to_next())
+    np.testing.assert_allclose(distances[whole], ours["distance"][whole], 1e-5, 30)
     long = atlas.extract_with_length((5, -1))
     long.plot(plt.gca(), ref=0)
     long.write_file(filename="again.nc")
