@@ -48,7 +48,8 @@ np.testing.assert_allclose(paper["speeds"].median(), SPEED, rtol=0.05)
 ids, sst = xr.open_zarr("labels.zarr").eddy.squeeze(), xr.open_mfdataset("ocean_*.nc").sst
 means = sst.to_series().groupby(ids.values.ravel()).mean()[tracks.id.values]
 np.testing.assert_allclose(paper["temperature"], means.groupby(tracks.polarity.values).mean(), atol=1e-3)
-np.testing.assert_allclose(composites.sel(north=0, east=0), [21, 19], atol=0.1)
+np.testing.assert_allclose(composites.sel(north=0, east=0), [20.85, 19.15], atol=0.15)  # peaks of 0.7 to 1
+np.testing.assert_allclose(composites.sel(north=3, east=3), 20, atol=0.05)
 np.testing.assert_allclose(frequency.sum() * 59, tracks.cells.sum())
 
 figure, panels = plt.subplot_mosaic("mmla\nmmlc", figsize=(9, 3.2), layout="constrained")
