@@ -28,6 +28,7 @@ import output
 import reading
 import sliding
 import slow_machine
+import trajectories
 import wheel_speed
 from harness import ROOT, SCRATCH
 
@@ -42,6 +43,7 @@ BENCHMARKS = {
     "full-size": memory.full_size,
     "curvilinear": grids.curvilinear, "labels": grids.labels,
     "thresholds": atlas.thresholds, "atlas": atlas.additions, "append": append.one_day,
+    "tracks": trajectories.run,
     "death": eddies.death, "even": drill.even, "hot": drill.hot, "commits": drill.commits,
     "all-reduce": drill.all_reduce, "commit-cost": commit_cost.compare,
     "recovery": drill.recovery, "merges": script("merges.py"), "python": script("python_stencil.py"),
