@@ -80,7 +80,6 @@ class Job(StatisticsSteps, OutputSteps, AlgorithmSteps, SlidingSteps):
         self._is_self_contained = False
         self._sources: list[Any] = []  # the variables that the library's steps read themselves
         self._field_paths: set[str] = set()
-        self._rewritten: list[str] = []  # outputs that the job reads, and writes anew with more in them
         self._meanwhile: Callable[[], Any] | None = None  # runs on a thread while the workers do
         self._open_scopes: list[tuple[str, int]] = []  # the loops and conditions, with their counts or periods
         self._unused_scopes = 0

@@ -21,7 +21,6 @@ class OutputSteps:
     _variables: Variables
     _open_scopes: list
     _field_paths: set[str]
-    _rewritten: list[str]
     _settings: dict[str, str]
     _inputs: Sequence[Any]
     _sources: list[Any]
@@ -76,8 +75,6 @@ class OutputSteps:
         """The arrays that callbacks name count as input too, so that no output replaces their files."""
         inputs = _provenance.input_paths([*self._inputs, *self._sources],
                                          [*self._other_inputs, *self._variables.values(), *found_in_callbacks])
-        rewritten = tuple(f"{form}/" for path in self._rewritten for form in (path, os.path.realpath(path)))
-        inputs = [path for path in inputs if not f"{path}/".startswith(rewritten)]
         self._plan.set_provenance(_provenance.command(), self._settings, inputs)
 
     def _check_may_write_field(self, path: str | os.PathLike, along: str | None = None) -> None:
