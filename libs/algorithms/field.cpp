@@ -90,6 +90,16 @@ void Field::for_each_batch(const Box& box, const std::function<void(const Values
   }
 }
 
+Field Field::prefetching(std::vector<Field> others) const {
+  others.insert(others.begin(), *this);
+  std::erase_if(others,
+                [&](const Field& one) { return one.shape_ != shape_ || !one.reader_->prefetch; });
+  const auto prefetch = [others](const Box& box) {
+    for (const Field& one : others) one.reader_->prefetch(box);
+  };
+  return {shape_, type_, {reader_->read, prefetch}};
+}
+
 void detail::check_field_fits(const Field& field, const Decomposition& decomposition) {
   if (field.shape() == decomposition.grid().cells) return;
   throw BadInput(fmt::format("the field has shape ({}), but the job's grid has ({})",

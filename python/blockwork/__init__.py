@@ -16,6 +16,7 @@ from ._reading._model_grids import CurvilinearGrid, ModelGrid, faces_to_cells
 from ._launching._options import arguments
 from ._writing._outputs import Table
 from ._calls._overlap import map_overlap
+from ._calls._measure import measure
 from ._calls._particles import advect
 from ._calls._persistence import persistence
 from ._plans._result import Result
@@ -26,5 +27,5 @@ __all__ = [
     "RoutedOutbox", "Result", "Table", "Windows", "arguments", "census",
     "CurvilinearGrid", "ModelGrid", "faces_to_cells",
     "Dataset", "Variable", "open",
-    "advect", "histogram", "label", "map_overlap", "persistence", "quantile", "reduce", "top",
+    "advect", "histogram", "label", "map_overlap", "measure", "persistence", "quantile", "reduce", "top",
 ]

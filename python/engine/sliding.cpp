@@ -47,7 +47,8 @@ std::uint32_t scan_windows(Job& job, Callback value_of, nb::object initial, Call
 // whenever a worker has made something that a commit may cover.
 void compare_input_of_windows(Job& job, Callback before_saving, Callback at_end) {
   // With a join, the last window waits until all others have read their input.
-  if (!job.joined) job.sliding.value().join([](State&) { return 0; }, [](auto&) { return 0; });
+  if (!job.plan().slide.value().join)
+    job.sliding.value().join([](State&) { return 0; }, [](auto&) { return 0; });
   bw::detail::Slide& slide = job.plan().slide.value();
   const auto checked = [before_saving](auto make) {
     return [=](const auto&... arguments) {

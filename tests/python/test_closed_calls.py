@@ -103,6 +103,10 @@ CALLS = {
     "reduce": lambda sea: (bw.reduce, sea.u, "mean", "time", None, "mean.nc"),
     "reduce by month": lambda sea: (bw.reduce, sea.u, "mean", None, "time.month"),
     "reduce by lazy groups": lambda sea: (bw.reduce, sea.u, "sum", None, (sea.v > 0.5).rename("fast")),
+    "reduce a Dataset": lambda sea: (bw.reduce, sea, ["var", "median"], None, {"time": "MS"}, "out.zarr"),
+    "joint histogram": lambda sea: (functools.partial(bw.histogram, weights=sea.u), [sea.u, sea.v], [0, 0.5, 1]),
+    "measure": lambda sea: (bw.measure, sea.u > 0.5, {"v": sea.v}, sea.u),
+    "measure a Dataset": lambda sea: (bw.measure, sea.u > 0.5, sea),
     "histogram": lambda sea: (bw.histogram, sea.u),
     "top": lambda sea: (bw.top, sea.u, 3),
     "persistence": lambda sea: (bw.persistence, sea.u),
@@ -159,6 +163,13 @@ VARIANTS = {
     "decoding": lambda sea, n: (bw.quantile, xr.open_dataset("1.nc", mask_and_scale=n == 1).v.astype(float), 0.5),
     "a threshold that is a DataArray": lambda sea, n: (bw.label, sea.u, xr.DataArray(n / 4)),
     "edges that are a DataArray": lambda sea, n: (bw.histogram, sea.u, xr.DataArray([0, n / 4, 1])),
+    "a fraction": lambda sea, n: (functools.partial(bw.reduce, q=n / 4), sea.u, "quantile", "time"),
+    "swapped names": lambda sea, n: (bw.reduce, sea.rename(u="v", v="u") if n == 2 else sea, "sum", "time"),
+    "swapped fields": lambda sea, n: (bw.reduce, sea.assign(u=sea.v, v=sea.u) if n == 2 else sea, "sum", "time"),
+    "which field is the weight": lambda sea, n: (
+        functools.partial(bw.histogram, weights=(both := [sea.u, sea.u * 2])[n - 1]), both, [0, 0.5, 1]),
+    "which field shares the weight's cells": lambda sea, n: (
+        functools.partial(bw.histogram, weights=(both := [sea.u + 1, sea.u * 2])[0]), both[::3 - 2 * n], [0, 0.5, 1]),
     "groups": lambda sea, n: (bw.reduce, sea.u, "sum", None, (sea.x > n).rename("east")),
     "lazy groups": lambda sea, n: (bw.reduce, sea.u, "sum", None, (sea.v > n / 4).rename("fast")),
 }

@@ -558,7 +558,8 @@ LABEL = dict(above=(0, 1), below=(8, 9), connectivity=ONE_OR_TWO, min_cells=ONE_
              measure=({"a": CUBE}, {"b": CUBE}), track=(None, "time"))
 PERSISTENCE = dict(of=("maxima", "minima"), min_persistence=ONE_OR_TWO)
 HISTOGRAM = dict(bins=ONE_OR_TWO, range=((0, 1), (0, 2)))
-REDUCE = dict(how=("min", "max"), dim=("time", ["time", "y"]), by=(CUBE.time % 2, CUBE.time // 2))
+REDUCE = dict(how=("sum", "mean"), dim=("time", ["time", "y"]), by=(CUBE.time % 2, CUBE.time // 2), weights=CUBES,
+              q=(None, 0.5))
 ADVECT = dict(u=CUBES, v=CUBES, x=ONE_OR_TWO, y=ONE_OR_TWO, step=(0.5, 0.25), start=(0, 1), end=(None, 1),
               duration=(None, 1), record_every=ONE_OR_TWO, sphere=(None, False))
 CALL = dict(field=CUBES, periodic=PERIODIC, blocks=BLOCKS)
@@ -597,11 +598,12 @@ ARGUMENTS = {
     bw.Job.persistence: dict(PERSISTENCE, cells=CUBES),
     bw.Job.advect: ADVECT,
     bw.advect: dict(ADVECT, periodic=PERIODIC, blocks=BLOCKS, dims=(None, ["time", "y", "x"])),
-    bw.histogram: CALL | HISTOGRAM,
+    bw.histogram: dict(CALL | HISTOGRAM, weights=CUBES, dim=("x", "y")),
     bw.label: CALL | LABEL,
     bw.map_overlap: dict(func=(np.sin, np.cos), fields=([CUBE], [CUBE + 1]), depth=ONE_OR_TWO, periodic=PERIODIC,
                          fill=ONE_OR_TWO, output=OUTPUTS, blocks=BLOCKS),
     bw.persistence: CALL | PERSISTENCE,
+    bw.measure: dict(labels=CUBES, fields=({"a": CUBE}, {"a": CUBE + 1}), weights=CUBES, blocks=BLOCKS),
     bw.quantile: dict(CALL, q=(0, 1)),
     bw.reduce: dict(CALL | REDUCE, output=OUTPUTS),
     bw.top: dict(CALL, k=ONE_OR_TWO),
@@ -630,6 +632,8 @@ class Launched(Exception):
 def identity_with(function, arguments):
     """What Python adds to the fingerprint, which tests/unit/fingerprint_test.cpp tests further."""
     listed, keywords = [], {}
+    if function.__name__ == "reduce" and arguments["q"]:  # test_closed_calls.py varies `q` alone
+        arguments = arguments | dict(how="quantile", weights=None)
     for name, parameter in inspect.signature(function).parameters.items():
         if name in arguments and parameter.kind is parameter.VAR_POSITIONAL:
             listed += arguments[name]

@@ -237,13 +237,12 @@ def test_steps_cover_a_window_inside_each_window_and_the_grid_outside(run):
 
 
 @pytest.mark.parametrize("mistake, message", [
-    (lambda sst: bw.reduce(sst, "median", "time"), "`how` must be one of sum, mean, std, min, max, count"),
+    (lambda sst: bw.reduce(sst, "mode", "time"), "`how` must be one of sum, mean, std, min, max, count"),
     (lambda sst: bw.reduce(sst, "mean", "day"), "`dim` names 'day'.*time, lat, lon"),
     (lambda sst: bw.reduce(sst, "mean", []), "`dim` names"),
     (lambda sst: bw.reduce(sst, "mean", "time", by="moon"), "cannot be grouped by moon"),
     (lambda sst: bw.reduce(sst, "mean", "time", by="lat.month"), "cannot be grouped by lat.month"),
     (lambda sst: bw.reduce(sst, "mean", "time", by=sst.time.dt.month[1:]), "cannot be grouped"),
-    (lambda sst: bw.reduce(sst, "mean", "lat", by="basin"), "`by` varies along lon"),
     (lambda sst: bw.reduce(sst, "mean", output="/no/such/folder/mean.nc"), "there is no folder"),
     (lambda sst: bw.reduce(sst, "mean", "time", skipna=False), "`skipna` is not an argument"),
     (lambda sst: bw.quantile(sst, 0.5, dim="time"), "`dim` is not an argument"),

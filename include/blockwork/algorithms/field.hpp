@@ -144,6 +144,8 @@ class Field {
   // Reads a box in batches that fit a processor's cache, and calls `visit` with each. The batches
   // are consecutive in the C order of the box.
   void for_each_batch(const Box& box, const std::function<void(const Values&)>& visit) const;
+  // The same field, whose batches are also prefetched from those of `others` that have its shape.
+  Field prefetching(std::vector<Field> others) const;
 
  private:
   Coords shape_;

@@ -7,10 +7,14 @@
 #include <cmath>
 #include <set>
 
+#include "algorithms/statistics/ranks.hpp"
+
 namespace bw {
 namespace {
 
-constexpr std::uint64_t sign_bit = 1ULL << 63;
+using statistics::key_of;
+using statistics::Position;
+using statistics::value_of;
 
 // These limit a merged value to 1 MB in the first pass, in which every block may fill all bins.
 // Later passes allow 64 MB, since each block then has few keys in the ranges that are left.
@@ -26,16 +30,6 @@ constexpr int filter_bits = 15;
 
 constexpr std::size_t max_waiting_keys = 1 << 12;
 constexpr std::size_t max_kept_keys = 1 << 20;
-
-// Zero has one key, whatever its sign.
-std::uint64_t key_of(double value) {
-  const auto bits = std::bit_cast<std::uint64_t>(value + 0.0);
-  return bits ^ (static_cast<std::uint64_t>(static_cast<std::int64_t>(bits) >> 63) | sign_bit);
-}
-
-double value_of(std::uint64_t key) {
-  return std::bit_cast<double>((key & sign_bit) != 0 ? key ^ sign_bit : ~key);
-}
 
 // Writes the keys of the values that are present, and returns how many those are.
 template <class T>
@@ -86,20 +80,6 @@ std::uint32_t bits_to_drop(std::span<const KeyCounts::Bin> bins, std::size_t max
   return bits;
 }
 
-// The two ranks between which a quantile lies, and how far it is from the first to the second.
-struct Position {
-  Position(double fraction, std::int64_t count) {
-    const double exact = static_cast<double>(count - 1) * fraction;
-    below = static_cast<std::int64_t>(exact);
-    above = std::min(below + 1, count - 1);
-    weight = exact - static_cast<double>(below);
-  }
-
-  std::int64_t below;
-  std::int64_t above;
-  double weight;
-};
-
 }  // namespace
 
 void KeyCounts::merge(const KeyCounts& other, std::size_t max_bins) {
@@ -143,10 +123,7 @@ std::vector<double> QuantileSearch::values() const {
   std::vector<double> values(fractions_.size(), std::nan(""));
   for (std::size_t i = 0; i < values.size() && count_ > 0; ++i) {
     const Position position(fractions_[i], count_);
-    const double low = found_.at(position.below);
-    const double high = found_.at(position.above);
-    values[i] = position.weight < 0.5 ? low + (high - low) * position.weight
-                                      : high - (high - low) * (1 - position.weight);
+    values[i] = position.interpolate(found_.at(position.below), found_.at(position.above));
   }
   return values;
 }

@@ -29,8 +29,6 @@ void copy_overlap(const Reduced& from, Reduced& to) {
   });
 }
 
-bool is_unset(const Reduced& part) { return part.box.lower.size() == 0; }
-
 }  // namespace
 
 ReducedOutput::ReducedOutput(const std::string& path, const Decomposition& decomposition,
@@ -39,6 +37,10 @@ ReducedOutput::ReducedOutput(const std::string& path, const Decomposition& decom
       reduction_(reduction),
       tiles_(tiles_of(decomposition, reduction)),
       file_(path, tiles_, std::move(dimensions)) {
+  if (reduction.result_count() > 1 || reduction.grid_shape() != decomposition.grid().cells ||
+      reduction.merged_axes() != reduction.axes()) {
+    throw BadInput("a ReducedOutput is for one statistic, of cells that have the job's shape");
+  }
   if (file_.links()) throw std::logic_error("tiles of one shape must not share chunks");
 }
 
@@ -72,7 +74,7 @@ Links ReducedOutput::links_to_tiles() const {
 }
 
 void ReducedOutput::send_to_tiles(const Reduced& part, Outbox<Reduced>& outbox) const {
-  if (is_unset(part)) return;
+  if (!part.is_set()) return;
   for (const BlockId tile : tiles_meeting(part.box)) {
     Reduced overlap{part.box.intersect(tiles_.bounds(tile)), {}};
     if (overlap.box != part.box) copy_overlap(part, overlap);
@@ -92,7 +94,7 @@ Reduced ReducedOutput::join_tile(Inbox<Reduced>& inbox, const Block& block) cons
 
 void ReducedOutput::send(const Reduced& tile, const Block& block, Outbox<Bytes>*,
                          const EmitPiece& emit) const {
-  if (is_unset(tile)) return;
+  if (!tile.is_set()) return;
   const Block as_tile(tiles_, tiles_.owner(tile.box.lower), block.round(), block);
   const Values values = tile.values();
   const FieldCells cells{tile.box, element_type(values.type()),

@@ -37,6 +37,7 @@ class LibraryCall:
         periodic, blocks, ghost, windows: as for `Job.like`.
         options: run options.
         grid: the arguments of `Grid`, for an algorithm that chooses its own; see `_input.grid_like`.
+        broadcasts: false if that grid has other axes than the fields, which leaves `inputs` and `sources` empty.
 
     Attributes:
         inputs, sources: for each field, a bw::Field and a bw::CellSource on the job's grid.
@@ -45,7 +46,7 @@ class LibraryCall:
     def __init__(self, name: str, fields: Mapping[str, Any], *, periodic: Hashable | Iterable[Hashable] = (),
                  blocks: Mapping[str, int] | None = None, ghost: int | Mapping[str, int] = 0,
                  windows: Hashable | None = None, options: Mapping[str, Any] | None = None,
-                 grid: dict[str, Any] | None = None) -> None:
+                 grid: dict[str, Any] | None = None, broadcasts: bool = True) -> None:
         self.fields = fields if isinstance(fields, Fields) else Fields(fields)
         self.dims, self.shape, self.axis = self.fields.dims, self.fields.shape, self.fields.axis
         periodic, options = _input.periodic_names(periodic), dict(options or {})
@@ -56,7 +57,7 @@ class LibraryCall:
         self.job._plan.load_nothing()
         self.job.name_steps(name)
         self.job.record_settings(call=name, periodic=periodic, fields=list(self.fields.values()))
-        self.inputs = {name: self.job._field(field) for name, field in self.fields.items()}
+        self.inputs = {name: self.job._field(field) for name, field in self.fields.items() if broadcasts}
         self.sources = {name: _engine.Source(field) for name, field in self.inputs.items()}
 
     def output(self, path: str | os.PathLike, name: str, attrs: Mapping[str, Any] | None = None) -> Any:
@@ -101,14 +102,17 @@ def load_xarray() -> None:
 
 
 def _open_output(path: str | os.PathLike, name: str, coords: Mapping[Hashable, Any]) -> "xarray.DataArray":
-    """As an array of Dask, if that is installed, so that arithmetic on it loads nothing."""
     numbers = {str(key): one for key, one in coords.items() if one.dtype.kind in "fiu"}
     undecoded = dict.fromkeys([name, *numbers], False)
     packed = {key: False for key, one in numbers.items() if one.attrs.keys() & set(PACKING)}
     dataset = _read_back.open_dataset(_outputs.absolute(path), decode_times=undecoded, decode_timedelta=undecoded,
                                       mask_and_scale=packed or True)
     # The attribute `coordinates` cannot list a name that has a space.
-    array = dataset.set_coords([str(key) for key in coords if str(key) in dataset.data_vars])[name]
+    return as_dask(dataset.set_coords([str(key) for key in coords if str(key) in dataset.data_vars])[name])
+
+
+def as_dask(array: "xarray.DataArray") -> "xarray.DataArray":
+    """An output as an array of Dask, if that is installed, so that arithmetic on it loads nothing."""
     if not array.dims or not importlib.util.find_spec("dask"):
         return array
     from dask.array.core import normalize_chunks

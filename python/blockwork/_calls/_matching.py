@@ -23,6 +23,10 @@ _STORAGE_ATTRIBUTES = {"_Encoding", "_FillValue", "_Unsigned", "actual_range", "
                        "missing_value", "scale_factor", "valid_max", "valid_min", "valid_range"}
 
 
+def without_storage(attrs: Mapping[str, Any]) -> dict[str, Any]:
+    return {name: value for name, value in attrs.items() if name not in _STORAGE_ATTRIBUTES}
+
+
 def without_epoch(attrs: Mapping[str, Any]) -> dict[str, Any]:
     """For labels, counts and the like, which xarray would read as dates if they had "days since 2000" as units."""
     is_dates = "since" in str(attrs.get("units"))
@@ -119,16 +123,17 @@ class Fields(Mapping[str, Any]):
     Its dimensions are in the order of the first field that has them all, or else in the order in
     which they first appear. The keys are what messages call the fields. Raises BadInput.
     `named` are the dimensions that the call names, which are the last to be left out as surplus.
+    With `has_any_rank`, none is left out, and the caller lays them on the engine's axes.
     """
 
-    def __init__(self, fields: Mapping[str, Any], named: Container[Hashable] = ()) -> None:
+    def __init__(self, fields: Mapping[str, Any], named: Container[Hashable] = (), has_any_rank: bool = False) -> None:
         self._fields = _named(fields)
         sizes = self._matched_sizes()
         whole = [field for field in self.values() if len(field.dims) == len(sizes)]
         self._all_dims = tuple(whole[0].dims if whole else sizes)
         self.surplus: list[Hashable] = []
         """The dimensions of length 1 that are left out, since there are too many otherwise."""
-        if len(sizes) > MAX_DIMS:
+        if len(sizes) > MAX_DIMS and not has_any_rank:
             in_order = {dim: sizes[dim] for dim in self._all_dims}
             self.surplus = (surplus_dims(in_order | {dim: 2 for dim in in_order if dim in named}, self.coords)
                             or surplus_dims(in_order, self.coords))
@@ -137,7 +142,7 @@ class Fields(Mapping[str, Any]):
         self.dims: tuple[Hashable, ...] = tuple(dim for dim in self._all_dims if dim not in self.surplus)
         self.sizes: dict[Hashable, int] = {dim: sizes[dim] for dim in self.dims}
         self.shape: tuple[int, ...] = tuple(self.sizes.values())
-        if not 1 <= len(self.dims) <= MAX_DIMS:
+        if not self.dims or (len(self.dims) > MAX_DIMS and not has_any_rank):
             raise BadInput(f"a field has 1 to {MAX_DIMS} dimensions, and not {len(self.dims)}: {self.dims}")
         if 0 in self.shape:
             raise BadInput(f"{next(iter(self))} has no cells: its sizes are {self.sizes}")
@@ -222,8 +227,7 @@ class Fields(Mapping[str, Any]):
     @property
     def attrs(self) -> dict[str, Any]:
         """Those of the first field that also hold for a result."""
-        first = next(iter(self.values()))
-        return {name: value for name, value in first.attrs.items() if name not in _STORAGE_ATTRIBUTES}
+        return without_storage(next(iter(self.values())).attrs)
 
     def chunk_boundaries(self) -> list[list[int]]:
         """Along the grid's axes, those of the first field that spans it and is not free to divide."""

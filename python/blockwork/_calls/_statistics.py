@@ -1,21 +1,13 @@
 """Statistics of a field in one call. docs/library.md says what all such calls have in common."""
 
 import os
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from typing import TYPE_CHECKING, Any
 
-import numpy as np
-
-from .. import _engine
-from .._launching import _options
-from .._plans import _sources
-from .._writing import _outputs
 from .._fingerprint._arguments import library_call
-from .._errors import BadInput
-from .._reading._input import names_in
-from ._library import LibraryCall, load_xarray
-from ._matching import Fields, without_epoch
-from ._reduction import Reduction
+from ._joint_histogram import joint_histogram
+from ._library import LibraryCall
+from ._reduce_call import ReduceCall
 
 if TYPE_CHECKING:
     import pandas
@@ -25,78 +17,40 @@ Blocks = Mapping[str, int] | None
 
 
 @library_call
-def reduce(field: "xarray.DataArray", how: str, dim: Any = None, by: Any = None,
-           output: str | os.PathLike | None = None, *, periodic: Any = (), blocks: Blocks = None,
-           **options: Any) -> "xarray.DataArray":
+def reduce(field: "xarray.DataArray | xarray.Dataset", how: str | Sequence[str], dim: Any = None, by: Any = None,
+           output: str | os.PathLike | None = None, *, weights: "xarray.DataArray | None" = None, q: Any = None,
+           periodic: Any = (), blocks: Blocks = None, **options: Any) -> Any:
     """Computes `field.mean(dim)` or the like, or `field.groupby(by).mean(dim)`, skipping NaN.
 
     Args:
-        field: a DataArray, in memory or lazy.
-        how: "sum", "mean", "std", "min", "max" or "count".
+        field: a DataArray or a Dataset with any number of dimensions, in memory or lazy.
+        how: "sum", "mean", "std", "var", "min", "max", "count", "median" or "quantile". A list of
+            them takes one reading of the field, and adds the dimension `statistic`.
         dim: the dimension to reduce, or a list of them. By default those of `by`, or else all.
-        by: what `groupby` takes, such as "time.month", a map of regions, or groupers by name. One that is
-            an array of Dask with all of the field's dimensions is never loaded whole.
+        by: what `groupby` takes, such as "time.month", a map of regions, or groupers by name; or a
+            frequency, as in {"time": "MS"}. One that is as large as the field is never loaded whole.
         output: a .zarr or .nc path, for a result that is to be kept or is too large for memory.
+        weights: as in `field.weighted(weights)`, for "sum", "mean", "std" and "var".
+        q: for "quantile", a number from 0 to 1, or a list of them, which adds the dimension `quantile`.
         periodic: makes no difference to the result.
         blocks: how many along some dimensions, such as {"time": 16}. By default they are chosen.
         options: run options, such as `machines=3`.
 
     Returns:
-        A DataArray with the field's name, attributes and remaining coordinates, which is lazy if there
-        is an `output`. Sums, means and standard deviations are computed and returned in float64.
+        A DataArray or a Dataset with the field's name, attributes and remaining coordinates, which is
+        lazy if there is an `output`. All but counts and extremes are computed and returned in float64.
+        Medians and quantiles are exact, and interpolated as NumPy does by default.
 
     Example:
         >>> import blockwork as bw, xarray as xr
         >>> sst = xr.DataArray([[20., 22., 27.], [21., 30., float("nan")]], dims=("time", "lon"))
         >>> bw.reduce(sst, "mean", "time").values
         array([20.5, 26. , 27. ])
+        >>> bw.reduce(sst, ["median", "max"], "lon").values
+        array([[22. , 25.5],
+               [27. , 30. ]])
     """
-    fields = Fields({"field": field}, named=names_in(dim))
-    reduced = fields.surplus if dim is ... or (dim is None and by is None) else []
-    if fields.surplus and dim is not None and dim is not ...:
-        reduced = names_in(dim)
-        if reduced and not (dim := [one for one in reduced if one not in fields.surplus]):
-            raise BadInput(f"{reduced[0]} has one cell, so there is nothing to reduce: use .isel({reduced[0]}=0)")
-    result = _reduced(fields, how, dim, by, output, periodic, blocks, options)
-    return fields.restored(result, without=reduced)
-
-
-def _reduced(fields: Fields, how: str, dim: Any, by: Any, output: str | os.PathLike | None, periodic: Any,
-             blocks: Blocks, options: dict[str, Any]) -> "xarray.DataArray":
-    field, grid = fields["field"], None
-    reduction = Reduction(how, dim, by, fields.sizes, field)
-    if output is not None:
-        fields.check_output(output)
-    if not blocks:
-        counts, boundaries = reduction.engine.choose_blocks(fields.chunk_boundaries(), _options.run_options(options))
-        grid = dict(cells=fields.sizes, blocks=counts, boundaries=boundaries)
-    call = LibraryCall("reduce", fields, periodic=periodic, blocks=blocks, options=options, grid=grid)
-    reduction.read_groups_with(call.job._field)
-    call.job._meanwhile = load_xarray
-    call.job.record_settings(how=how, dim=dim, by=by)
-    call.job._other_inputs.append(by)
-    name = "result" if field.name is None or field.name in reduction.coords else str(field.name)
-    dtype = _sources.type_of(field)
-    attrs = fields.attrs if how in ("mean", "min", "max") else without_epoch(fields.attrs)
-
-    # The engine writes neither a lone number, nor several dimensions of groups, nor NaN among integers.
-    lacks_integers = dtype.kind in "iu" and how in ("min", "max") and reduction.has_empty_groups()
-    if output is None or reduction.names_in_file is None or lacks_integers:
-        answer = call.job._reduce_for_script(call.sources["field"], reduction, dtype, field.name, attrs)
-        if output is None:
-            return call.run(reduction.identity).get(answer)
-        call.job._declare_provenance()
-        whole = _engine.WholeFile(_outputs.absolute(output), call.job._plan)
-
-        def write(result: Any) -> None:  # on only one of the machines that run the script
-            _outputs.write_from_memory(result.get(answer).rename(name), whole, output)
-
-        return call.run(reduction.identity, finish=write).get(answer)
-    file = _engine.ReducedOutput(_outputs.absolute(output), call.job.grid._decomposition, reduction.engine,
-                                 reduction.names_in_file)
-    _outputs.declare_variable(file.file(), name, attrs, reduction.coords)
-    _engine.write_reduced(call.job._plan, call.sources["field"], reduction.engine, file)
-    return call.run_and_open(file.file(), output, name, reduction.coords, reduction.identity).transpose(*reduction.dims)
+    return ReduceCall(field, how, dim, by, weights, q).run(output, periodic, blocks, options)
 
 
 def _run_step(step: str, field: Any, arguments: tuple, periodic: Any, blocks: Blocks, options: dict[str, Any]) -> Any:
@@ -128,27 +82,43 @@ def quantile(field: "xarray.DataArray", q: Any, *, periodic: Any = (), blocks: B
 
 
 @library_call
-def histogram(field: "xarray.DataArray", bins: Any = 10, range: tuple[float, float] | None = None, *,
-              periodic: Any = (), blocks: Blocks = None, **options: Any) -> tuple[np.ndarray, np.ndarray]:
-    """Counts a field's values in bins, skipping NaN.
+def histogram(field: "xarray.DataArray | Sequence[xarray.DataArray]", bins: Any = 10, range: Any = None, *,
+              weights: "xarray.DataArray | None" = None, dim: Any = None, periodic: Any = (), blocks: Blocks = None,
+              **options: Any) -> Any:
+    """Counts a field's values in bins, or those of several fields in joint bins, skipping NaN.
 
     Args:
-        field: a DataArray, in memory or lazy.
-        bins: the edges of the bins, or how many there are of equal width.
-        range: where a number of bins begins and ends. By default at the least and the greatest value,
-            which takes one more reading of the field.
-        periodic, blocks, options: as for `reduce`. They make no difference to the result.
+        field: a DataArray, in memory or lazy; or a list of them, which are broadcast against each other.
+        bins: the edges of the bins, or how many there are of equal width. For a list of fields, one of
+            those for all, or a list with one for each. A bin has its lower edge, and the last has both.
+        range: where a number of bins begins and ends, or a list with that for each field. For one field
+            without `weights` or `dim`, it defaults to the least and the greatest value, which takes one
+            more reading of the field.
+        weights: what to add up in each bin, such as volume or transport, in place of counting the cells.
+        dim: the dimension to count along, or a list of them. The others are kept. By default, all.
+        periodic, blocks, options: as for `reduce`. They make no difference to a count.
 
     Returns:
-        The counts and the edges, exactly as `np.histogram` gives them for the values in float64.
+        The counts and the edges, exactly as `np.histogram` gives them for the values in float64. But for
+        a list of fields, or with `dim`, a DataArray. Its last dimensions are `NAME_bin` for each field,
+        with the bins' centers as coordinates, beside `NAME_lower` and `NAME_upper`.
 
     Example:
         >>> import blockwork as bw, xarray as xr
         >>> sst = xr.DataArray([[20., 22., 27.], [21., 30., float("nan")]], dims=("time", "lon"))
         >>> bw.histogram(sst, [20, 25, 30])
         (array([3, 2]), array([20., 25., 30.]))
+        >>> salt = xr.DataArray([34.2, 35.1, 35.5], dims="lon", name="salt")
+        >>> bw.histogram([sst.rename("sst"), salt], [[20, 25, 30], [34, 35, 36]]).values
+        array([[2, 1],
+               [0, 2]])
     """
-    return _run_step("histogram", field, (bins, range), periodic, blocks, options)
+    if isinstance(field, (list, tuple)):
+        return joint_histogram(field, bins, range, weights, dim, periodic, blocks, options)[0]
+    if weights is None and dim is None:
+        return _run_step("histogram", field, (bins, range), periodic, blocks, options)
+    sums, (edges,) = joint_histogram([field], [bins], [range], weights, dim, periodic, blocks, options)
+    return (sums.values, edges) if dim is None else sums
 
 
 @library_call

@@ -63,11 +63,13 @@ class BroadcastReader:
     """Reads boxes of a job's grid from a variable that may lack some axes, or have them in another order."""
 
     def __init__(self, variable: Any, grid: Grid, dtype: np.dtype) -> None:
-        self._variable, self._input, self._dtype = variable, grid._input, dtype
+        self._place(variable, grid._input, dtype, _axes_on_grid(variable, grid), len(grid.cells))
+
+    def _place(self, variable: Any, reader: Any, dtype: np.dtype, axes: Sequence[int], rank: int) -> None:
+        self._variable, self._input, self._dtype, self._axes = variable, reader, dtype, axes
         self._declared = type_of(variable)
-        self._axes = _axes_on_grid(variable, grid)
-        self._order = np.argsort(self._axes).tolist()
-        self._widen = tuple(slice(None) if axis in self._axes else None for axis in range(len(grid.cells)))
+        self._order = np.argsort(axes).tolist()
+        self._widen = tuple(slice(None) if axis in axes else None for axis in range(rank))
 
     def read(self, lower: Corner, upper: Corner) -> np.ndarray:
         """In C order. The result may be a view that must not be changed."""

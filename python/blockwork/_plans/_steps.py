@@ -6,7 +6,9 @@ from typing import TYPE_CHECKING, Any
 import numpy as np
 
 from .. import _engine
-from .._calls import _reduction
+from .._calls._folding import FoldedInputs, Folding
+from .._calls._reduction import Part, Reduction, assembled
+from .._calls._request import Request
 from . import _sources
 from ._block import Answer, Merged, NativeMerged
 from .._errors import BadInput
@@ -53,7 +55,7 @@ class StatisticsSteps:
     _open_scopes: list
     _identity: list[str]
     _source: Callable[..., Any]
-    _field: Callable[[Any], Any]
+    _sources: list[Any]
     _callback: Callable[[Callable, int], Callable]
 
     def quantile(self, cells: Any, q: Any) -> Merged:
@@ -136,16 +138,16 @@ class StatisticsSteps:
                             lambda raw: _top_cells(raw, dtype))
 
     def reduce(self, cells: Any, how: str, dim: Any = None, by: Any = None,
-               receive: Callable[..., Any] | None = None) -> Answer | None:
+               receive: Callable[..., Any] | None = None, *, weights: Any = None, q: Any = None) -> Answer | None:
         """Reduces along some dimensions, as `bw.reduce` does, for the script or for the blocks.
 
         Args:
             cells: a variable, the name of an array in the state, or a function of the state.
-            how, dim, by: as for `bw.reduce`. If `cells` is no variable, `by` is a DataArray, such as
+            how, dim, by, weights, q: as for `bw.reduce`. If `cells` is no variable, `by` is a DataArray, such as
                 `sst.time.dt.month`.
             receive: `receive(state, result)` gets the part of the result that the block's cells bear
-                on. It has the grid's axes, where a reduced one has length 1 or holds the groups. It
-                may return a new state.
+                on. It has the grid's axes, where a reduced one has length 1 or holds the groups. A list of
+                statistics or quantiles adds an axis in front. It may return a new state.
 
         Returns:
             Without `receive`, what `Result.get` takes to give a DataArray.
@@ -163,30 +165,39 @@ class StatisticsSteps:
         if isinstance(dim, (int, list, tuple)):  # axes may also be given by number
             dim = [names[one] if isinstance(one, int) and 0 <= one < len(names) else one
                    for one in ([dim] if isinstance(dim, int) else dim)]
-        reduction = _reduction.Reduction(how, dim, by, dict(zip(names, self.grid.cells)), cells)
+        sizes: dict[Any, int] = dict(zip(names, self.grid.cells))
+        request = Request(how, dim, by, weights, q, sizes, getattr(cells, "coords", {}), cells)
         # A block that receives its part gets it in the order in which it gave its cells.
         unordered_axes = [axis for axis, name in enumerate(names)
-                          if by is None and (receive is not None or name not in reduction.dims)]
+                          if by is None and weights is None and (receive is not None or name in request.reduced)]
         source = self._source(cells, unordered_axes=unordered_axes, answers_block=receive is not None)
-        reduction.read_groups_with(self._field)
+        inputs = FoldedInputs(self.grid._input)
+        reduction = Reduction(request, cells, Folding.of(sizes, request.reduced), inputs)
+        self._sources += inputs.variables
         self._identity.append(reduction.identity)
-        self.grid._dimensions.check_labels_at_run(by)
+        for other in by, weights:
+            self.grid._dimensions.check_labels_at_run(other)
         if receive is None:
-            return self._reduce_for_script(source, reduction, _type_if_known(cells), getattr(cells, "name", None), {})
+            return self._reduce_for_script(source, reduction, request, cells)
         tell = self._callback(receive, 2)
 
-        def receiver(state: Any, part: _reduction.Part, lent: Any) -> Any:
-            returned = tell(lent, state, _reduction.array_of(part))
+        def receiver(state: Any, part: Part, lent: Any) -> Any:
+            returned = tell(lent, state, reduction.array_of(part))
             return state if returned is None else returned
 
-        _engine.reduce_to_blocks(self._plan, source, reduction.engine, receiver)
+        _engine.reduce_to_blocks(self._plan, source, reduction.engine, receiver, True)
         return None
 
     def _in_any_order(self, cells: Any) -> Any:
         return self._source(cells, unordered_axes=range(len(self.grid.cells)))
 
-    def _reduce_for_script(self, source: Any, reduction: _reduction.Reduction, *labels: Any) -> Answer:
+    def _reduce_for_script(self, source: Any, reduction: Reduction, request: Request, cells: Any) -> Answer:
+        import xarray
+
         if self._open_scopes:
             raise BadInput("inside a loop or a condition, give reduce a `receive` that keeps or uses the result")
-        gather = _engine.reduce_to_script(self._plan, source, reduction.engine)
-        return Answer(self.grid, lambda result: reduction.to_dataarray(_engine.reduced_parts(result, gather), *labels))
+        parts, dtype, name = _engine.ReducedParts(self._plan), _type_if_known(cells), getattr(cells, "name", None)
+        parts.add(self._plan, source, reduction.engine)
+        parts.gather(self._plan)
+        return Answer(self.grid, lambda result: xarray.DataArray(
+            assembled(parts, result, [(reduction, dtype)])[0], request.coords, list(reduction.sizes), name))

@@ -1,0 +1,183 @@
+"""The job of `bw.reduce` and of a joint histogram. It takes a DataArray as a Dataset of one variable."""
+
+import contextlib
+import math
+import os
+from collections.abc import Hashable, Mapping
+from typing import TYPE_CHECKING, Any
+
+import numpy as np
+
+from .. import _engine
+from .._errors import BadInput
+from .._launching import _options
+from .._plans import _sources
+from .._plans._block import Answer
+from .._reading import _input
+from .._writing import _outputs, _read_back
+from ._folding import FoldedInputs, Folding
+from ._groups import Groups
+from ._library import LibraryCall, as_dask, load_xarray
+from ._long_records import sliding_grid
+from ._matching import MAX_DIMS, Fields, without_epoch, without_storage
+from ._other_variables import reduce_in_script
+from ._reduced_output import ReducedOutput
+from ._reduction import Reduction, assembled
+from ._request import Request
+
+if TYPE_CHECKING:
+    import xarray
+
+
+class ReduceCall:
+    """The blocks reduce the variables of real numbers that have one of the reduced dimensions."""
+
+    def __init__(self, field: Any, how: Any, dim: Any, by: Any, weights: Any = None, q: Any = None) -> None:
+        self._settings = dict(how=how, dim=dim, by=by) | {
+            name: one for name, one in dict(weights=weights, q=q).items() if one is not None}
+        self._dataset: Any = None
+        named = {"field": field}
+        if hasattr(type(field), "data_vars"):
+            self._dataset = field.set_coords([name for name in field.data_vars if name in _names_of_groups(by)])
+            named = {f"the variable {name}": one for name, one in self._dataset.items() if one.dtype.kind in "biufc"}
+        if not named:
+            raise BadInput("the Dataset has no variable of real numbers")
+        self._is_histogram = isinstance(by, Groups)
+        binned = {f"fields[{i}]": one.variable for i, one in enumerate(by.classes)} if self._is_histogram else {}
+        self._fields = fields = Fields(binned | named | ({} if weights is None else {"weights": weights}),
+                                       has_any_rank=True)
+        self._request = request = Request(
+            how, dim, by, fields.get("weights"), q, dict(getattr(self._dataset, "sizes", {})) | fields.sizes,
+            fields.coords | dict(getattr(self._dataset, "coords", {})),
+            max((fields[name] for name in named), key=lambda one: one.ndim))
+        taken = set(fields.sizes) - set(request.reduced) | set(request.coords)
+        self._variables = {
+            "result" if self._dataset is None and (one.name is None or one.name in taken) else str(one.name): one
+            for one in (fields[name] for name in named) if set(request.sizes_with(one.sizes)) & set(request.reduced)}
+        if not self._variables:
+            raise BadInput(f"no variable of real numbers has any of the dimensions {request.reduced}")
+        self._plan_reductions()
+        self._by_script = {
+            name: result for name in getattr(self._dataset, "data_vars", ()) if str(name) not in self._variables
+            and (result := reduce_in_script(self._dataset, name, request, by)) is not None}
+
+    def _plan_reductions(self) -> None:
+        """The largest variable comes first, and gives the job its grid."""
+        request, self._inputs = self._request, FoldedInputs(self._fields.reader)
+        sizes = sorted(((name, request.sizes_with(one.sizes)) for name, one in self._variables.items()),
+                       key=lambda pair: -math.prod(pair[1].values()))
+        rank = min(max(len(own) for _, own in sizes), MAX_DIMS)
+        largest = Folding.of(sizes[0][1], request.reduced, rank)
+        self._sources: dict[str, Any] = {}
+        self._reductions: dict[str, Reduction] = {}
+        for name, own in sizes:
+            variable, folding = self._variables[name], Folding.of(own, request.reduced).beside(largest)
+            self._sources[name] = _engine.Source(self._inputs.field(variable, folding))
+            self._reductions[name] = Reduction(request, variable, folding, self._inputs, self._dataset is not None)
+        self._largest = self._reductions[sizes[0][0]]
+
+    def _given_grid(self, blocks: Mapping[str, int]) -> dict[str, Any]:
+        folding = self._largest.folding
+        counts = _input.counts_by_name(blocks, "blocks", folding.dims, 1)
+        for dim, length in self._fields.sizes.items():
+            if counts.get(str(dim), 0) > length:
+                raise BadInput(f"{dim} has {length} cells, which is too few for {counts[str(dim)]} blocks")
+        return dict(cells=folding.shape,
+                    blocks=[math.prod(counts.get(str(dim), 1) for dim in axis) for axis in folding.axes])
+
+    def _choose_grid(self, run_options: Any, may_slide: bool) -> dict[str, Any]:
+        """It also decides whether the blocks divide the groups or the cells."""
+        chunks = self._inputs.chunk_boundaries(self._largest.folding)
+        if divides_groups := self._largest.engine.should_divide_groups(chunks, run_options):
+            for reduction in self._reductions.values():
+                reduction.engine = reduction.engine.dividing_groups() if reduction.groups else reduction.engine
+        grid = dict(zip(["cells", "blocks", "boundaries"], self._largest.engine.choose_grid(chunks, run_options)))
+        merged = {axis for reduction in self._reductions.values() for axis in reduction.engine.merged_axes()}
+        return (sliding_grid(grid, [] if divides_groups else chunks, merged) if may_slide else None) or grid
+
+    def run(self, output: str | os.PathLike | None, periodic: Any, blocks: Mapping[str, int] | None,
+            options: dict[str, Any]) -> Any:
+        self._fields.check_names(periodic=_input.periodic_names(periodic), blocks=blocks)
+        if output is not None:
+            self._fields.check_output(output)
+        run_options = _options.run_options(options)
+        is_gathered = output is None or not all(reduction.sizes for reduction in self._reductions.values())
+        size_bytes = sum(one.size_bytes() for one in self._reductions.values())
+        if is_gathered and size_bytes > (memory_bytes := _engine.machines_and_memory(run_options)[1]):
+            raise BadInput(f"the result has {size_bytes >> 20} MB, too much to load with {memory_bytes >> 20} MB of "
+                           "memory: give `output`" + ", and leave out what becomes a lone number" * bool(output))
+        grid = self._given_grid(blocks) if blocks else self._choose_grid(run_options, may_slide=is_gathered)
+        call = LibraryCall("histogram" if self._is_histogram else "reduce", self._fields, periodic=periodic,
+                           windows=0 if "windows" in grid else None, options=options, grid=grid, broadcasts=False)
+        call.job._meanwhile = load_xarray
+        if not self._is_histogram:
+            call.job.record_settings(**self._settings)
+            call.job._other_inputs.append(self._settings["by"])
+        call.job._sources += self._inputs.variables + [self._dataset[name] for name in self._by_script]
+        call.job._identity += [repr((name, one.identity)) for name, one in self._reductions.items()]
+        return self._gather(call, output) if is_gathered else self._write_by_blocks(call, output)
+
+    def _attrs_of(self, name: str) -> dict[str, Any]:
+        attrs = without_storage(self._variables[name].attrs)
+        return without_epoch(attrs) if set(self._request.statistics) & {"sum", "std", "var", "count"} else attrs
+
+    def _whole(self, results: Mapping[str, Any]) -> Any:
+        import xarray
+
+        if self._dataset is None:
+            (result,), (field,) = results.values(), self._variables.values()
+            return xarray.DataArray(result, self._request.coords, name=field.name)
+        variables = {name: self._by_script.get(name, results.get(str(name))) for name in self._dataset.data_vars}
+        return xarray.Dataset({name: one for name, one in variables.items() if one is not None}, self._request.coords,
+                              self._dataset.attrs)
+
+    def _write_by_blocks(self, call: LibraryCall, output: Any) -> Any:
+        import xarray
+
+        samples = {name: xarray.Variable(list(one.sizes), np.empty([0] * len(one.sizes), one.type_of_result(
+            _sources.type_of(self._variables[name]))), self._attrs_of(name)) for name, one in self._reductions.items()}
+        coords = self._request.coords
+        writer = ReducedOutput(call.job, output, self._reductions, samples, coords | self._by_script, coords,
+                               {} if self._dataset is None else self._dataset.attrs)
+        writer.declare(self._sources)
+        call.run()
+        call._refuse_if_replaced(writer.file, output)
+        written = _read_back.open_dataset(_outputs.absolute(output), **writer.decoding)
+        arrays = {name: as_dask(written[name]).variable for name in samples}
+        call._refuse_if_replaced(writer.file, output)  # from here on, the arrays see to that themselves
+        whole = self._whole(arrays)
+        return whole.reset_index([name for name, index in whole.indexes.items() if index.nlevels > 1
+                                  and name in whole.dims])
+
+    def _gather(self, call: LibraryCall, output: Any) -> Any:
+        """The blocks cannot write a lone number, so in that case the script writes the file."""
+        parts = _engine.ReducedParts(plan := call.job._plan)
+        with call.job.slide() if call.job.grid.windows else contextlib.nullcontext():
+            for name, reduction in self._reductions.items():
+                parts.add(plan, self._sources[name], reduction.engine)
+        parts.gather(plan)
+
+        def whole_of(result: Any) -> Any:
+            import xarray
+
+            wholes = assembled(parts, result, [(one, _sources.type_of(self._variables[name]))
+                                               for name, one in self._reductions.items()])
+            return self._whole({name: xarray.Variable(list(one.sizes), whole, self._attrs_of(name))
+                                for (name, one), whole in zip(self._reductions.items(), wholes)})
+
+        answer = Answer(call.job.grid, whole_of)
+        if output is None:
+            return call.run().get(answer)
+        call.job._declare_provenance()
+        file = _engine.WholeFile(_outputs.absolute(output), plan)
+
+        def write(result: Any) -> None:  # on only one of the machines that run the script
+            whole = result.get(answer)
+            _outputs.write_from_memory(whole.rename(*self._variables) if self._dataset is None else whole, file, output)
+
+        whole = call.run(finish=write).get(answer)
+        return whole if self._dataset is None else whole.assign({name: as_dask(one) for name, one in whole.items()})
+
+
+def _names_of_groups(by: Any) -> list[str]:
+    return [name for name in (by if isinstance(by, (Mapping, list, tuple)) else [by]) if isinstance(name, str)]
