@@ -151,6 +151,7 @@ void bind_field(nb::module_& module) {
               const std::vector<std::int64_t>& chunk, const Attributes& attributes) {
              field.shaped_variable(name, dimensions, chunk, converted(attributes));
            })
+      .def("may_replace_input", &Field::may_replace_input)
       .def("along_loop", &Field::along_loop)
       .def("is_published",
            [](const Field& field) {

@@ -65,6 +65,10 @@ class FieldOutput {
   // series. Otherwise a large block's chunks are divided along its first axes.
   void keep_axes_whole();
 
+  // Lets the job read the earlier output of this name, as it must to write it anew with more in it.
+  // Otherwise no output may replace an input.
+  void may_replace_input();
+
   // Adds a variable with a value for every cell. Its attributes may include a `_FillValue`.
   template <class T>
   void variable(const std::string& name, Attributes attributes = {}) {

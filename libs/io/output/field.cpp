@@ -174,6 +174,8 @@ void FieldOutput::chunk_cells(std::int64_t max_cells) { file_->set_chunk_cells(m
 
 void FieldOutput::keep_axes_whole() { file_->keep_axes_whole(); }
 
+void FieldOutput::may_replace_input() { file_->may_replace_input(); }
+
 void FieldOutput::along_loop(const std::string& dimension, std::int64_t iterations,
                              std::int64_t period) {
   if (iterations < 1 || period < 1) {
