@@ -26,7 +26,7 @@ from typing import Any
 
 import dask
 import psutil
-from harness import ROOT, SCRATCH, expect
+from harness import ROOT, SCRATCH, expect, family
 
 sys.path.append(str(ROOT / "tests/python"))
 import xarray_tasks as tasks  # noqa: E402
@@ -57,9 +57,9 @@ def import_libraries() -> None:
 def over_family(measure: Callable[[Any], float]) -> float:
     """The sum for this process and all below it."""
     total = 0.0
-    for process in [psutil.Process(), *psutil.Process().children(recursive=True)]:
+    for pid in family(os.getpid()):
         with contextlib.suppress(psutil.Error):
-            total += measure(process)
+            total += measure(psutil.Process(pid))
     return total
 
 
@@ -68,16 +68,17 @@ def in_a_process(function: Callable, *arguments: Any) -> int:
     (child := multiprocessing.get_context("fork").Process(target=function, args=arguments)).start()
     peak = 0.0
     while child.is_alive():
-        before = psutil.Process().children(recursive=True)
+        before = family(os.getpid())
         size = over_family(lambda process: process.memory_full_info().pss)
-        if before == psutil.Process().children(recursive=True):  # a fork or an exit changes every share
+        if before == family(os.getpid()):  # a fork or an exit changes every share
             peak = max(peak, size)
-        child.join(0.05)
+        child.join(0.1)
     expect(child.exitcode == 0, f"{function.__name__} failed for {arguments[0]}")
     return int(peak) >> 20
 
 
 def run(task: str, side: str, folder: Path, cores: int) -> None:
+    os.sched_setaffinity(0, sorted(os.sched_getaffinity(0))[:cores])  # the parent may watch from the others
     os.chdir(folder)
     os.dup2(os.open("log", os.O_WRONLY | os.O_CREAT), 2)
     sys.stderr = sys.stdout  # so that an exception still shows
@@ -147,7 +148,6 @@ def report(arguments: argparse.Namespace) -> None:
 def main() -> None:
     arguments = parse_arguments()
     expect(arguments.rows % 4 == 0, "--rows must be a multiple of 4, for the coarsening")
-    os.sched_setaffinity(0, sorted(os.sched_getaffinity(0))[:arguments.cores])
     SCRATCH.mkdir(parents=True, exist_ok=True)
     import_libraries()
     dask.config.set(num_workers=arguments.cores)
