@@ -153,10 +153,26 @@ def test_so_do_the_two_jobs_that_turn_dasks_maps_into_series(ocean, operation):
     assert os.path.getsize("calls") == ocean.u.data.npartitions
 
 
-def test_an_anomaly_needs_no_dask_and_coarsening_is_left_to_the_blocks(ocean):
-    files = _xarray.Files()
-    files.add([anomaly := minus_climatology(ocean.u), coarse := ocean.u.coarsen(lat=4, lon=3).mean()])
-    assert isinstance(files.view_of(anomaly), _lazy.Expression) and files.view_of(coarse).computes_whole_chunks
+def translation_of(lazy):
+    (files := _xarray.Files()).add([lazy])
+    return files.view_of(lazy)
+
+
+def test_an_anomaly_needs_no_dask(ocean):
+    assert isinstance(translation_of(anomaly := minus_climatology(ocean.u)), _lazy.Expression)
+    assert_same(bw.compute(anomaly[5:], **QUICK), anomaly[5:])
+
+
+@pytest.mark.parametrize("expression, is_translated", [
+    (lambda u: u.coarsen(lat=4, lon=3).mean(), True), (lambda u: (u / 7).T.coarsen(time=30, lon=30).mean() + 1, True),
+    (lambda u: u.coarsen(lat=7, lon=1, boundary="trim").mean(), True),
+    (lambda u: u.coarsen(lat=7, boundary="pad").mean(), False), (lambda u: u.coarsen(lat=4).reduce(np.mean), False),
+    (lambda u: u.coarsen(lat=4).construct(lat=("y", "dy")).mean("y"), False),
+    (lambda u: u.coarsen(lat=2).mean()[3:], False), (lambda u: u.coarsen(lon=3).max(), False)])
+def test_nor_does_a_coarsened_mean(ocean, expression, is_translated):
+    lazy = expression(ocean.u)
+    assert translation_of(lazy).computes_whole_chunks != is_translated
+    np.testing.assert_allclose(bw.compute(lazy, **QUICK).values, lazy.values, rtol=1e-6, strict=True)
 
 
 def test_what_dask_computes_is_computed_once_though_it_is_rechunked(ocean):

@@ -18,6 +18,7 @@ from ._trial import BlockFunction, Trial
 
 _MAX_ROUNDING = 1e-5  # of the largest value. A mean of means in kelvin may be wrong by no more than 1e-4.
 _MERGED_LENGTH, _KEPT_LENGTH = 7, 32  # of the piece of a block on which `combine` is tested
+_BLOCKS_PER_MERGE_CHECK = 16  # that takes three calls, and xarray spends milliseconds on each
 
 
 def _differ(ours: Returned, theirs: Returned, names: Sequence[Hashable], scales: Sequence[Returned] = ()) -> bool:
@@ -75,9 +76,11 @@ class BlockChecks:
                                    f"{self._depths[axis]}, so the result depends on the blocks: raise `depth`, give a "
                                    f"`tolerance` if the difference is small, or give whole={dim!r}")
             if long := [dim for dim in self._combined if len(box[dim]) > 1]:
-                dim = long[sum(along.start // self._lengths[one] for one, along in box.items()) % len(long)]
-                # The weights of a mean may be wrong only where a few cells have gaps.
-                self._check_combine(self._held, box, dim, result if self._combination.how == "mean" else None)
+                place = sum(box[dim].start // self._lengths[dim] for dim in self._combined)
+                if self._combination.how == "mean":  # its weights may be wrong only where a few cells have gaps
+                    self._check_combine(self._held, box, long[place % len(long)], result)
+                elif place % _BLOCKS_PER_MERGE_CHECK == 0:
+                    self._check_combine(self._held, box, long[place // _BLOCKS_PER_MERGE_CHECK % len(long)])
             return result
         finally:
             self._held = Cutout({}, {})

@@ -31,6 +31,7 @@ _NEGLIGIBLE = 2.0 ** -16
 # Weights in float32 make an error of the offset, too. It passes if it is below these shares of the largest value and of
 # the range, and if an input that is all offset has the same error.
 _OF_OFFSET, _OF_RANGE = 2.0 ** -22, 2.0 ** -10
+_LAST_BITS = {"float32": 2.0 ** -23, "float64": 2.0 ** -40}  # a rim that is this close to its block needs no trial
 _MAX_LINE_CELLS = 1 << 21
 _MAX_GAP_CELLS = 1 << 22
 _LINES_FOR_EACH_WORKER = 3
@@ -65,6 +66,10 @@ def _range_of(result: np.ndarray, nudged: list[np.ndarray]) -> float:
     values = result[np.isfinite(result) & follows]
     values = values if values.size else result[np.isfinite(result)]
     return largest(values - values[:1])
+
+
+def _widest(cells: np.ndarray) -> np.ndarray:
+    return cells.astype(np.result_type(cells.dtype, float))
 
 
 def _differences(a: np.ndarray, b: np.ndarray, tolerance: float) -> np.ndarray:
@@ -354,8 +359,7 @@ class DepthCheck:
         axes = [axis for axis, along in enumerate(box) if not along == other_box[axis] == shared[axis]]
 
         def cut(own_result: Any, whole: Box) -> np.ndarray:
-            cells = self._values_of(own_result, whole, shared, axes)
-            return cells.astype(np.result_type(cells.dtype, float))
+            return _widest(self._values_of(own_result, whole, shared, axes))
 
         def compute(whole: Box, nudge: int = 0, move: Callable = _nudged) -> np.ndarray:
             arrays = [move(array, nudge) if nudge and array.dtype.kind == "f" else array for array in read(whole)]
@@ -378,8 +382,13 @@ class DepthCheck:
 
         # A function that fails on a shape which the job never gives it has done nothing wrong.
         with contextlib.suppress(Exception), warnings.catch_warnings(action="ignore"):
-            ours, other = cut(result, box), compute(other_box)
-            if ours.tobytes() == other.tobytes() or not (matters := _differences(ours, other, self._tolerance)).any():
+            own = self._values_of(result, box, shared, axes)
+            theirs = self._values_of(self._evaluate(other_box, read(other_box)), other_box, shared, axes)
+            if own.tobytes() == theirs.tobytes():
+                return False
+            ours, other = _widest(own), _widest(theirs)
+            last_bits = _LAST_BITS.get(own.dtype.name, 0) if is_rim else 0
+            if not (matters := ~np.isclose(ours, other, last_bits, self._tolerance, equal_nan=True)).any():
                 return False
             trials = [(whole, cells, [compute(whole, 1), compute(whole, -1)])
                       for whole, cells in ((box, ours), (other_box, other))[is_rim:]]

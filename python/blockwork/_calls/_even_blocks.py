@@ -16,6 +16,7 @@ from ._matching import MAX_DIMS, Fields
 
 _BLOCKS_FOR_EACH_WORKER = 4  # they even out the load, and let survivors share a dead machine's
 _MIN_CELLS = 1 << 16  # in a smaller block the cost of a callback shows
+_MIN_CELLS_OF_EACH_CHUNK = 1 << 12  # a block pays for each chunk that it touches
 _MAX_CELLS_ACROSS_CHUNKS = 1 << 24
 _BYTES_FOR_EACH_CELL = 128  # room for the function's temporary arrays
 _MANY_BLOCKS = 16
@@ -44,10 +45,10 @@ def chunk_lengths(fields: Fields) -> Lengths:
             for (dim, length), along in zip(fields.sizes.items(), boundaries)}
 
 
-def cuts_across_chunks(fields: Fields, chunks: Lengths, whole: Collection[Hashable]) -> bool:
-    """As time series do across maps. Every block then needs a little of many chunks."""
-    return math.prod(chunks.values()) > 1 and math.prod(
-        divide_up(length, chunks[dim]) for dim, length in fields.sizes.items() if dim in whole) > _MANY_BLOCKS
+def _chunks_spanned(fields: Fields, chunks: Lengths, whole: Collection[Hashable]) -> int:
+    """As by a time series across maps. Every block then needs a little of that many chunks."""
+    counts = (divide_up(length, chunks[dim]) for dim, length in fields.sizes.items() if dim in whole)
+    return math.prod(counts) if math.prod(chunks.values()) > 1 else 1
 
 
 def choose_lengths(fields: Fields, chunks: Lengths, units: Lengths, depth: Mapping[Hashable, int], max_cells: int,
@@ -58,8 +59,8 @@ def choose_lengths(fields: Fields, chunks: Lengths, units: Lengths, depth: Mappi
     """
     machines, workers, memory_bytes = _engine.resources(run_options)
     lengths, all_cells = dict(fields.sizes), math.prod(fields.shape)
-    if cuts_across_chunks(fields, chunks, [dim for dim in units if units[dim] >= lengths[dim]]):
-        max_cells = _MAX_CELLS_ACROSS_CHUNKS  # each block pays for each chunk that it touches
+    spanned = _chunks_spanned(fields, chunks, [dim for dim in units if units[dim] >= lengths[dim]])
+    max_cells = max(max_cells, min(_MIN_CELLS_OF_EACH_CHUNK * spanned, _MAX_CELLS_ACROSS_CHUNKS))
     copies = max(sum(math.prod(field.shape) for field in fields.values()) / all_cells / 2, 1)
     if affordable_cells is None:
         affordable_cells = memory_bytes / workers / _BYTES_FOR_EACH_CELL / copies

@@ -13,6 +13,7 @@ from typing import Any
 import numpy as np
 
 from .._reading import _graphs, _opaque
+from .._reading._coarsened import Coarsened
 from .._reading._datasets import Variable
 from ._digest import Digest, cells_of
 from ._identity import stacks_under
@@ -64,8 +65,9 @@ def _is_read_by_engine(opened: Any, files: Files) -> bool:
 def _functions_of(translated: Any) -> list[Any]:
     if isinstance(translated, Expression):
         return [node.function if isinstance(node, Expression) else _functions_of(node) for node in translated.nodes()]
-    view = translated.view if isinstance(translated, Picked) else translated
-    return list(view.decoders) if isinstance(view, View) else []
+    if isinstance(translated, (Coarsened, Picked)):
+        return _functions_of(translated.view if isinstance(translated, Picked) else translated.array)
+    return list(translated.decoders) if isinstance(translated, View) else []
 
 
 def _is_covered(source: Any, files: Files) -> bool:
@@ -73,7 +75,7 @@ def _is_covered(source: Any, files: Files) -> bool:
         return True
     if _opaque.is_dask_array(cells := cells_of(source)) and _opaque.has_opaque_source(cells):
         return False
-    if isinstance(translated := files.view_of(source), (Expression, Indexed, Picked, View)):
+    if isinstance(translated := files.view_of(source), (Coarsened, Expression, Indexed, Picked, View)):
         (digest := Digest()).of(_functions_of(translated))  # the job's own digest has not looked inside
         return _has_only_known_code(digest)
     if not hasattr(cells, "dask"):

@@ -1,7 +1,7 @@
 """Translates a Dask array into a lazy array, so that the engine's reader reads the files beneath it.
 
-Slicing, picking, transposing, joining and functions that work cell by cell are translated, and need Dask
-no more. Any other graph is left to Dask a chunk at a time, with the engine's reader in place of
+Slicing, picking, transposing, joining, coarsening and functions that work cell by cell are translated,
+and need Dask no more. Any other graph is left to Dask a chunk at a time, with the engine's reader in place of
 xarray's. Either way, a small result of a large computation, such as the mean in
 `sst - sst.mean("time")`, is computed once before the job, since every block would need it.
 
@@ -25,8 +25,10 @@ import numpy as np
 
 from .._plans import _fields
 from . import _graphs, _versions
+from ._coarsened import Coarsened, factors_of
 from ._datasets import selection_of
-from ._lazy import NOT_RECOGNISED, Boundaries, Corner, Expression, Indexed, LazyArray, Picked, View, require
+from ._lazy import (NOT_RECOGNISED, Boundaries, Corner, Expression, Indexed, LazyArray, Picked, View, is_stored,
+                    require)
 from ._retries import repeated
 
 Chunks = tuple[tuple[int, ...], ...]  # Dask's: the lengths along each axis
@@ -35,6 +37,7 @@ Translation = tuple[Any, Chunks | None]  # a lazy array, and its chunks if they 
 _OPERATORS = [getattr(operator, name) for name in (
     "abs add and_ eq floordiv ge gt invert le lt mod mul ne neg or_ pow sub truediv xor".split())]
 _REARRANGEMENTS = {"broadcast_to", "concatenate", "getitem", "rechunk-merge", "transpose"}
+_MEAN = "mean_agg-aggregate"
 
 # Limits on what is computed before the job: any array, and one that is in memory already or is the
 # result of a reduction.
@@ -332,7 +335,7 @@ class Translator:
         for name in self._graph.layers:
             if _kind(str(name)) in ("concatenate", "getitem") and (part := self.selection(name)):
                 nodes = part.nodes() if isinstance(part, Expression) else [part]
-                yield ([node for node in nodes if isinstance(node, (View, Picked))],
+                yield ([node for node in nodes if is_stored(node)],
                        types.SimpleNamespace(dask=self._graph.cull_layers([name])))
 
     def _graph_for(self, name: str) -> Any:
@@ -390,7 +393,8 @@ class Translator:
         """As a coarsened field does: it is not broadcast, and has chunks enough for each block to compute its own."""
         layer = self._graph.layers[name]
         is_broadcast = math.prod(layer.collection_annotations["shape"]) < self._array.size
-        return not is_broadcast and len(layer) >= _CHUNKS_WORTH_A_JOB
+        return not is_broadcast and (len(layer) >= _CHUNKS_WORTH_A_JOB or (
+            _kind(name) == _MEAN and self.selection(name) is not None))
 
     def _max_bytes_under(self, name: str) -> float:
         """Of the arrays that a layer is computed from. A slice does not count what it leaves out."""
@@ -417,6 +421,8 @@ class Translator:
             return self._view_of(opened), chunks
         if function := _elementwise_function(layer):
             return self._expression(layer, function)
+        if _kind(name) == _MEAN:
+            return self._coarsening(name)
         require(_kind(name) in _REARRANGEMENTS)
         if _kind(name) == "concatenate":
             return self._concatenation(name)
@@ -484,6 +490,19 @@ class Translator:
                 along = sum((one[axis] for one in chunks), ())
                 return View.join(views, axis), (*chunks[0][:axis], along, *chunks[0][axis + 1:])
         return self._translate(*self._graph.dependencies[name])
+
+    def _coarsening(self, name: str) -> Translation:
+        from dask.array.reductions import mean_chunk, nannumel
+
+        layers, (of_chunks,) = self._graph.layers, self._graph.dependencies[name]
+        reshaped, = self._graph.dependencies[of_chunks]
+        task, about = layers[of_chunks].task, layers[name].collection_annotations
+        require(_kind(reshaped) == "reshape" and task.func.func is mean_chunk and about["dtype"].name in (
+            "float32", "float64") and task.func.keywords == dict(sum=np.nansum, numel=nannumel, dtype=about["dtype"]))
+        array, _ = self._translate(*self._graph.dependencies[reshaped])
+        factors = factors_of(array.shape, layers[reshaped].collection_annotations["shape"], task.kwargs["axis"])
+        require((coarsened := Coarsened(array, factors, about["dtype"])).shape == tuple(about["shape"]))
+        return coarsened, about.get("chunks")
 
     def _picking(self, name: str, array: Any, chunks: Any) -> Translation:
         """Positions along one axis, as in `clim.sel(month=time.dt.month)`. The tasks are run on the positions."""

@@ -243,6 +243,11 @@ class Picked(LazyArray):
         return checksum_of_values(self.view.fingerprint(), *map(checksum, self.positions))
 
 
+def is_stored(array: Any) -> bool:
+    """Whether it only selects cells of files."""
+    return isinstance(array.view if isinstance(array, Picked) else array, View)
+
+
 def _is_consecutive(positions: np.ndarray) -> bool:
     return bool((np.diff(positions) == 1).all())
 

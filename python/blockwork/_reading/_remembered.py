@@ -248,7 +248,7 @@ class _Comparison:
         """The script's arrays that have this coordinate as it was read from some file."""
         import xarray
 
-        for other in gc.get_objects():
+        for other in gc.get_referrers(xarray.DataArray, xarray.Dataset):  # each instance refers to its class
             if type(other) in (xarray.DataArray, xarray.Dataset) and hasattr(other, "_indexes"):
                 if dim in other.coords and "dtype" in other[dim].encoding:
                     yield from (one for one in _arrays_in(other) if dim in one.coords)

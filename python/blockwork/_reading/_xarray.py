@@ -23,7 +23,7 @@ from . import _urls, _versions
 from ._dask import ComputedByDask, Translator
 from .._errors import BadInput
 from .._fingerprint._identity import is_url, normalised, paths_of_leaf, stacks_under
-from ._lazy import NOT_RECOGNISED, LazyArray, Picked, View, require
+from ._lazy import NOT_RECOGNISED, LazyArray, Picked, View, is_stored, require
 from ._replaced import OPEN_AGAIN, ReplacementCheck, refuse_replaced_by_xarray
 from ._retries import repeated
 from ._stamps import Coordinate, name_if_remote, unwrapped, without_secrets
@@ -212,7 +212,7 @@ class Files:
             return None, ()
         translator = Translator(data, self._view_of_stack, {}, self.reading)
         whole = translator.selection(data.name)
-        return whole if isinstance(whole, (View, Picked)) else None, translator.slices()
+        return whole if is_stored(whole) else None, translator.slices()
 
     def _path_if_replaced(self, variable: Any, stack: list[Any], check: Callable[[], ReplacementCheck]) -> str | None:
         def is_replaced() -> bool:
