@@ -4,8 +4,10 @@ import sys
 
 import dask
 import pytest
+import xarray as xr
 from xarray_tasks import PREAMBLE, TASKS, answer_in, assert_same, lines_of, link_ocean, write_ocean
 
+import blockwork as bw
 from blockwork._launching import _options
 
 pytestmark = [pytest.mark.filterwarnings("ignore::RuntimeWarning", "ignore::UserWarning"),
@@ -37,3 +39,22 @@ def test_no_task_takes_more_lines_or_a_job_of_its_own():
     assert len(TASKS) == 15
     for task, sides in TASKS.items():
         assert lines_of(sides["blockwork"]) <= lines_of(sides["xarray"]) and "Job" not in sides["blockwork"], task
+
+
+def test_gcm_filters_and_xgcm_also_work_in_the_other_calls(ocean, tmp_path, monkeypatch):
+    def smooth(h):
+        return names["gaussian"].apply(h, ["lat", "lon"])
+
+    def curl(u, v):
+        return names["grid"].diff(v, "X") - names["grid"].diff(u, "Y")
+
+    link_ocean(ocean, tmp_path)
+    monkeypatch.chdir(tmp_path)
+    exec(PREAMBLE, names := {"__name__": "task"})
+    ssh, u, v = (names[name][:40] for name in ("ssh", "u_face", "v_face"))
+    names, dims = {name: names[name] for name in ("gaussian", "grid")}, ssh.dims
+    options = dict(blocks={"time": 5}, processes=2)
+    assert_same(bw.reduce(smooth(ssh), "max", "time", **options), smooth(ssh).max("time"))
+    assert_same(bw.map_overlap(lambda cells: smooth(xr.DataArray(cells, dims=dims)), ssh, depth={"time": 0},
+                               output="smooth.nc", **options), smooth(ssh))
+    assert_same(bw.apply(curl, u, v, machines=3, kill="m1@1", **options), curl(u, v))

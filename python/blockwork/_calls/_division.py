@@ -14,8 +14,8 @@ from ._matching import MAX_DIMS
 from ._operands import Operands
 
 # xarray and the libraries above it spend milliseconds on each call, whatever its size.
-_MAX_BLOCK_CELLS = 3 << 20
-_MIN_LAYERS = 12  # the check of the depth computes one of them again
+_MAX_BLOCK_CELLS = 1 << 21
+_MIN_LAYERS = 8  # the check of the depth computes one of them again
 _MIN_COPIES = 4  # of a block that a worker holds: as it was read, the function's argument, its result and a copy
 
 
