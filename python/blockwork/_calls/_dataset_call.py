@@ -122,11 +122,11 @@ class DatasetCall(LibraryCall):
     of `Job`, they therefore leave the job closed.
     """
 
-    def __init__(self, name: str, fields: UnbroadcastFields, sources: Iterable[Any], windows: Hashable | None,
+    def __init__(self, name: str, fields: _matching.Fields, sources: Iterable[Any], windows: Hashable | None,
                  grid: dict[str, Any], options: Mapping[str, Any]) -> None:
         super().__init__(name, fields, windows=windows, options=options, grid=grid, broadcasts=False)
         self.job._sources += sources
-        self.divided: list[Hashable] = list(grid["dims"])
+        self.divided: list[Hashable] = list(grid.get("dims", ()))
         self.windows = windows
 
     def box_of(self, block: Block) -> Box | None:

@@ -96,10 +96,7 @@ class FoldedInputs:
     def __init__(self, reader: Input) -> None:
         self._reader = reader
         self._as_read: dict[int, tuple[Any, Any]] = {}  # by its id, each variable as it was given and as it is read
-
-    @property
-    def variables(self) -> list[Any]:
-        return [read for _, read in self._as_read.values()]
+        self.variables: list[Any] = []  # one for each use, so that the fingerprint tells which served for what
 
     def _squeezed(self, variable: Any) -> Any:
         """The engine's own reader has four axes, and xarray reads a variable that has more, which is slower."""
@@ -111,7 +108,7 @@ class FoldedInputs:
 
     def field(self, variable: Any, folding: Folding) -> Any:
         """For a variable that has some of the dimensions."""
-        variable = self._squeezed(variable)
+        self.variables.append(variable := self._squeezed(variable))
         dtype = working_type(type_of(variable))
         return _engine.Input(folding.shape, np.empty(0, dtype), _FoldedReader(variable, self._reader, dtype, folding))
 
@@ -120,7 +117,8 @@ class FoldedInputs:
         for variable in self.variables:
             sizes = dict.fromkeys(folding.dims, 1) | dict(variable.sizes)
             if sizes == folding.sizes and (chunks := self._reader.chunk_boundaries(variable)):
-                return folding.chunk_boundaries({dim: [] for dim in sizes} | dict(zip(variable.dims, chunks)))
+                own = dict(zip(variable.dims, chunks))
+                return folding.chunk_boundaries({dim: own.get(dim, []) for dim in sizes})
         return []
 
 

@@ -153,13 +153,14 @@ def _grouped_by_engine(cells: "xarray.Dataset", by: Any) -> Groups | None:
 
     if not isinstance(by, Mapping) or not by:
         return None
-    classes, coords = [], {}
+    classes = []
+    coords: dict[Hashable, Any] = {}
     for name, grouper in by.items():
         variable = cells.coords.get(name)
         if not _is_left_to_workers(variable, cells.dims) or not (own := _classes_of(variable.variable, grouper)):
             return None
-        sample = np.asarray(own.edges or grouper.labels)
-        coords |= _coords_of(xarray.Dataset(coords={name: ("_sample", sample, variable.attrs)}).groupby({name: grouper}))
+        sample = xarray.Dataset(coords={name: ("_sample", np.asarray(own.edges or grouper.labels), variable.attrs)})
+        coords |= _coords_of(sample.groupby({name: grouper}))
         classes.append(own)
     sizes = {dim: length for own in classes for dim, length in own.variable.sizes.items()}
     return Groups(sizes, coords, classes=classes, find_codes=lambda: cells.groupby(by).encoded.codes.variable)

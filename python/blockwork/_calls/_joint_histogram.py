@@ -21,7 +21,8 @@ def _for_each_field(bins: Any, ranges: Any, count: int) -> list[tuple[Any, Any]]
 
     are_nested = bool(length(bins)) and any(map(length, bins))
     each_bins = list(bins) if are_nested or length(bins) == count else [bins] * count
-    each_range = list(ranges) if length(ranges) and any(one is None or length(one) for one in ranges) else [ranges] * count
+    are_several = bool(length(ranges)) and any(one is None or length(one) for one in ranges)
+    each_range = list(ranges) if are_several else [ranges] * count
     if not len(each_bins) == len(each_range) == count:
         raise BadInput(f"`bins` and `range` must have one item for each of the {count} fields, or one for all")
     return list(zip(each_bins, each_range))
@@ -53,7 +54,7 @@ def joint_histogram(given: Sequence[Any], bins: Any, ranges: Any, weights: Any, 
              for i, name in enumerate(own_names)]
     all_edges = [_edges(*pair) for pair in _for_each_field(bins, ranges, len(fields))]
     centers: dict[Hashable, Any] = {}
-    bounds = {}
+    bounds: dict[str, Any] = {}
     for name, field, edges in zip(names, fields, all_edges):
         along, attrs = f"{name}_bin", {key: field.attrs[key] for key in ["units"] if key in field.attrs}
         with np.errstate(invalid="ignore"):

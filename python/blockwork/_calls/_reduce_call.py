@@ -3,8 +3,8 @@
 import contextlib
 import math
 import os
-from collections.abc import Hashable, Mapping
-from typing import TYPE_CHECKING, Any
+from collections.abc import Mapping
+from typing import Any
 
 import numpy as np
 
@@ -14,19 +14,16 @@ from .._launching import _options
 from .._plans import _sources
 from .._plans._block import Answer
 from .._reading import _input
-from .._writing import _outputs, _read_back
+from ._dataset_call import DatasetCall, as_dask, check_fits_in_script
 from ._folding import FoldedInputs, Folding
 from ._groups import Groups
-from ._library import LibraryCall, as_dask, load_xarray
+from ._library import load_xarray
 from ._long_records import sliding_grid
 from ._matching import MAX_DIMS, Fields, without_epoch, without_storage
 from ._other_variables import reduce_in_script
 from ._reduced_output import ReducedOutput
 from ._reduction import Reduction, assembled
 from ._request import Request
-
-if TYPE_CHECKING:
-    import xarray
 
 
 class ReduceCall:
@@ -102,18 +99,17 @@ class ReduceCall:
             self._fields.check_output(output)
         run_options = _options.run_options(options)
         is_gathered = output is None or not all(reduction.sizes for reduction in self._reductions.values())
-        size_bytes = sum(one.size_bytes() for one in self._reductions.values())
-        if is_gathered and size_bytes > (memory_bytes := _engine.machines_and_memory(run_options)[1]):
-            raise BadInput(f"the result has {size_bytes >> 20} MB, too much to load with {memory_bytes >> 20} MB of "
-                           "memory: give `output`" + ", and leave out what becomes a lone number" * bool(output))
+        if is_gathered:
+            check_fits_in_script(sum(one.size_bytes() for one in self._reductions.values()), run_options,
+                                 "give `output`" if output is None else "leave out what becomes a lone number")
         grid = self._given_grid(blocks) if blocks else self._choose_grid(run_options, may_slide=is_gathered)
-        call = LibraryCall("histogram" if self._is_histogram else "reduce", self._fields, periodic=periodic,
-                           windows=0 if "windows" in grid else None, options=options, grid=grid, broadcasts=False)
+        sources = self._inputs.variables + [self._dataset[name] for name in self._by_script]
+        call = DatasetCall("histogram" if self._is_histogram else "reduce", self._fields, sources,
+                           0 if "windows" in grid else None, grid, options)
         call.job._meanwhile = load_xarray
         if not self._is_histogram:
             call.job.record_settings(**self._settings)
             call.job._other_inputs.append(self._settings["by"])
-        call.job._sources += self._inputs.variables + [self._dataset[name] for name in self._by_script]
         call.job._identity += [repr((name, one.identity)) for name, one in self._reductions.items()]
         return self._gather(call, output) if is_gathered else self._write_by_blocks(call, output)
 
@@ -121,7 +117,7 @@ class ReduceCall:
         attrs = without_storage(self._variables[name].attrs)
         return without_epoch(attrs) if set(self._request.statistics) & {"sum", "std", "var", "count"} else attrs
 
-    def _whole(self, results: Mapping[str, Any]) -> Any:
+    def _whole(self, results: Mapping[Any, Any]) -> Any:
         import xarray
 
         if self._dataset is None:
@@ -131,7 +127,7 @@ class ReduceCall:
         return xarray.Dataset({name: one for name, one in variables.items() if one is not None}, self._request.coords,
                               self._dataset.attrs)
 
-    def _write_by_blocks(self, call: LibraryCall, output: Any) -> Any:
+    def _write_by_blocks(self, call: DatasetCall, output: Any) -> Any:
         import xarray
 
         samples = {name: xarray.Variable(list(one.sizes), np.empty([0] * len(one.sizes), one.type_of_result(
@@ -140,16 +136,11 @@ class ReduceCall:
         writer = ReducedOutput(call.job, output, self._reductions, samples, coords | self._by_script, coords,
                                {} if self._dataset is None else self._dataset.attrs)
         writer.declare(self._sources)
-        call.run()
-        call._refuse_if_replaced(writer.file, output)
-        written = _read_back.open_dataset(_outputs.absolute(output), **writer.decoding)
-        arrays = {name: as_dask(written[name]).variable for name in samples}
-        call._refuse_if_replaced(writer.file, output)  # from here on, the arrays see to that themselves
-        whole = self._whole(arrays)
+        whole = self._whole(call.run_and_read_back(writer.output, output))
         return whole.reset_index([name for name, index in whole.indexes.items() if index.nlevels > 1
                                   and name in whole.dims])
 
-    def _gather(self, call: LibraryCall, output: Any) -> Any:
+    def _gather(self, call: DatasetCall, output: Any) -> Any:
         """The blocks cannot write a lone number, so in that case the script writes the file."""
         parts = _engine.ReducedParts(plan := call.job._plan)
         with call.job.slide() if call.job.grid.windows else contextlib.nullcontext():
@@ -168,15 +159,11 @@ class ReduceCall:
         answer = Answer(call.job.grid, whole_of)
         if output is None:
             return call.run().get(answer)
-        call.job._declare_provenance()
-        file = _engine.WholeFile(_outputs.absolute(output), plan)
 
-        def write(result: Any) -> None:  # on only one of the machines that run the script
-            whole = result.get(answer)
-            _outputs.write_from_memory(whole.rename(*self._variables) if self._dataset is None else whole, file, output)
+        def to_write(result: Any) -> Any:
+            return result.get(answer).rename(*self._variables) if self._dataset is None else result.get(answer)
 
-        whole = call.run(finish=write).get(answer)
-        return whole if self._dataset is None else whole.assign({name: as_dask(one) for name, one in whole.items()})
+        return as_dask(call.run_and_write(to_write, output).get(answer))
 
 
 def _names_of_groups(by: Any) -> list[str]:

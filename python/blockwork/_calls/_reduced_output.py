@@ -39,14 +39,13 @@ class ReducedOutput:
     """`samples` has the dimensions, the type and the attributes of each result. The rest is as for DatasetOutput."""
 
     def __init__(self, job: Job, path: str | os.PathLike, reductions: Mapping[str, Reduction],
-                 samples: Mapping[str, Any], given: Mapping[Hashable, Any], coords: Any, attrs: Any) -> None:
+                 samples: Mapping[Any, Any], given: Mapping[Hashable, Any], coords: Any, attrs: Any) -> None:
         self._job, self._reductions, self._samples = job, reductions, samples
         self._sizes = {dim: length for one in [*reductions.values(), *given.values()]
                        for dim, length in one.sizes.items()}
         self._lengths = _tile_lengths(reductions, job.grid.blocks)
         divided = {dim: length for dim, length in self._lengths.items() if length < self._sizes[dim]}
-        self._output = DatasetOutput(path, job.grid, self._sizes, divided, samples, given, coords, attrs, {})
-        self.file, self.decoding = self._output.file, self._output.decoding()
+        self.output = DatasetOutput(path, job.grid, self._sizes, divided, samples, given, coords, attrs, {})
         self._writers: dict[tuple, int] = {}  # by the variable's name and the tile's ranges
         self._tiles_of_blocks: dict[int, list[tuple]] = {}
         for name, reduction in reductions.items():
@@ -74,7 +73,7 @@ class ReducedOutput:
                                      lambda parts, part, lent, name=name: [*(parts or ()), (name, part)], False)
         links = job.grid.links(lambda block: {self._writers[key] for key in self._tiles_of_blocks.get(block, ())})
         job._plan.exchange(links, self._send, self._join)
-        job._plan.write_chunks(self.file, lambda tiles, lent: self._chunks_of(tiles))
+        job._plan.write_chunks(self.output.file, lambda tiles, lent: self._chunks_of(tiles))
 
     def _send(self, parts: list[tuple[str, Part]] | None, outbox: Any, lent: Any) -> None:
         while parts:
@@ -99,6 +98,6 @@ class ReducedOutput:
 
     def _chunks_of(self, tiles: dict[tuple, np.ndarray]) -> list[tuple]:
         chunks = [chunk for (name, *tile), cells in tiles.items()
-                  for chunk in self._output.chunks_of(name, dict(tile), cells)]
+                  for chunk in self.output.chunks_of(name, dict(tile), cells)]
         tiles.clear()
         return chunks

@@ -39,10 +39,11 @@ class Reduction:
         self.only_counts = request.statistics == ["count"]
         self._counts_nan = "count" in request.statistics and self.groups is not None and (
             not self.groups.are_bins_of_histogram and (self._varies_along_kept or self.groups.may_be_empty()))
-        statistics = ["count_or_nan" if how == "count" and self._counts_nan else how for how in request.statistics]
+        statistics = [_engine.Statistic["count_or_nan" if how == "count" and self._counts_nan else how]
+                      for how in request.statistics]
         weights = request.weights
         self.engine = _engine.Reduction(
-            [_engine.Statistic[how] for how in statistics], folding.shape, reduced, self._engine_groups(variable, inputs),
+            statistics, folding.shape, reduced, self._engine_groups(variable, inputs),
             None if weights is None else inputs.field(weights, folding.narrowed_to(weights.dims)), request.fractions)
         self.identity = repr((request.reduced, self.sizes, folding.axes))
 

@@ -88,7 +88,7 @@ class Request:
         import xarray
 
         name = "statistic" if self.is_list else "quantile"
-        if name in kept or getattr(self.coords.get(name), "dims", ()):
+        if name in kept or (name in self.coords and self.coords[name].dims):
             raise BadInput(f"this `how` adds the dimension {name}, and the field has one: rename it")
         labels = np.array([label for how in self.statistics for label in (
             [f"quantile_{one}" for one in self.fractions] if how == "quantile" else [how])]
