@@ -207,10 +207,9 @@ def test_axes_of_length_one_do_not_count_toward_the_four(dim):
     xr.testing.assert_allclose(bw.reduce(field, "mean", dim, **SMALL), field.mean(dim))
 
 
-def test_a_reduction_along_only_an_axis_that_is_left_out_is_refused():
+def test_a_reduction_along_only_an_axis_of_one_cell_drops_it():
     field = one_member().squeeze("lev", drop=True).expand_dims(lev=2)
-    with pytest.raises(bw.BadInput, match=r"\.isel\(member_id=0\)"):
-        bw.reduce(field, "mean", "member_id")
+    xr.testing.assert_equal(bw.reduce(field, "mean", "member_id", processes=1), field.mean("member_id"))
 
 
 def test_a_level_is_kept_before_an_axis_of_which_nothing_is_known():

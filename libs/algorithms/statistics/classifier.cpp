@@ -18,8 +18,8 @@ BW_KERNEL void refine_by_even_bins(std::span<const T> row, const double* __restr
     const auto value = static_cast<double>(row[i]);
     const double raised = value > first ? value : first;
     const double inside = raised < last ? raised : last;
-    const std::int32_t guess =
-        std::min(static_cast<std::int32_t>((inside - first) * bins_per_unit + 0.5), count - 1);
+    const double past_nearest_edge = (inside - first) * bins_per_unit + 0.5;
+    const std::int32_t guess = std::min(static_cast<std::int32_t>(past_nearest_edge), count - 1);
     const std::int32_t bin = guess - (inside < edges[guess] ? 1 : 0);
     const std::int32_t refined = groups[i] < 0 ? -1 : groups[i] * count + bin;
     groups[i] = inside == value ? refined : -1;

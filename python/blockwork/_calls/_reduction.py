@@ -45,7 +45,8 @@ class Reduction:
         self.engine = _engine.Reduction(
             statistics, folding.shape, reduced, self._engine_groups(variable, inputs),
             None if weights is None else inputs.field(weights, folding.narrowed_to(weights.dims)), request.fractions)
-        self.identity = repr((request.reduced, self.sizes, folding.axes))
+        self.identity = repr((request.reduced, self.sizes, folding.axes,
+                              groups and [one.variable is variable for one in groups.classes]))
 
     def _engine_groups(self, variable: Any, inputs: FoldedInputs) -> Any:
         if (groups := self.groups) is None:
