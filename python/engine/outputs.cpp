@@ -104,10 +104,12 @@ struct ChunkedField : bw::FieldOutput {
     std::vector<bw::WholeChunk> whole;
     std::size_t held_bytes = 0;
     for (const nb::handle chunk : chunks) {
-      whole.push_back({nb::cast<std::uint32_t>(chunk[0]), nb::cast<std::int64_t>(chunk[1]),
+      const Part& part = parts.emplace_back(chunk[3]);
+      whole.push_back({nb::cast<std::uint32_t>(chunk[0]),
+                       nb::cast<std::int64_t>(chunk[1]),
                        element_type(nb::cast<Dtype>(chunk[2])),
-                       parts.emplace_back(chunk[3]).data()});
-      if ((held_bytes += parts.back().size()) < max_held_bytes) continue;
+                       {static_cast<const std::byte*>(part.data()), part.size()}});
+      if ((held_bytes += part.size()) < max_held_bytes) continue;
       FieldOutput::send(std::exchange(whole, {}), block, outbox, emit);
       parts.clear();
       held_bytes = 0;

@@ -107,6 +107,8 @@ CALLS = {
     "joint histogram": lambda sea: (functools.partial(bw.histogram, weights=sea.u), [sea.u, sea.v], [0, 0.5, 1]),
     "measure": lambda sea: (bw.measure, sea.u > 0.5, {"v": sea.v}, sea.u),
     "measure a Dataset": lambda sea: (bw.measure, sea.u > 0.5, sea),
+    "compute": lambda sea: (bw.compute, sea * 2, "out.zarr"),
+    "compute a coarser field": lambda sea: (bw.compute, sea.u.coarsen(x=2).mean()),
     "histogram": lambda sea: (bw.histogram, sea.u),
     "top": lambda sea: (bw.top, sea.u, 3),
     "persistence": lambda sea: (bw.persistence, sea.u),
@@ -124,6 +126,8 @@ def test_a_second_field_counts_too(sea):
     other = xr.apply_ufunc(twice, sea.v, dask="parallelized")
     assert not is_closed(bw.label, sea.u, above=0.5, measure={"v": other})
     assert not is_closed(bw.reduce, sea.u, "sum", by=(other > 1).rename("fast"))
+    assert not is_closed(bw.compute, sea.assign(w=other))
+    assert not is_closed(bw.apply, twice, sea.u, whole="time")
 
 
 @pytest.mark.parametrize("function", [twice, functools.partial(ndimage.uniform_filter, size=3)])

@@ -155,6 +155,7 @@ def test_so_do_the_two_jobs_that_turn_dasks_maps_into_series(ocean, operation):
 
 def translation_of(lazy):
     (files := _xarray.Files()).add([lazy])
+    files.is_read_once = True
     return files.view_of(lazy)
 
 

@@ -41,7 +41,7 @@ struct WholeChunk {
   std::uint32_t variable = 0;  // in the order in which they were added
   std::int64_t number = 0;     // in the C order of the chunks
   ElementType type;
-  const void* values = nullptr;
+  std::span<const std::byte> values;
 };
 
 // For Job::write_field. Copies refer to the same file. Declare everything before the job runs: a

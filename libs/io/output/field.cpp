@@ -272,9 +272,10 @@ void FieldOutput::send(std::span<const WholeChunk> chunks, const Block&, Outbox<
   for (const WholeChunk& chunk : chunks) {
     const io::FieldFile::Variable& variable = file_->variables().at(chunk.variable);
     io::check_type(file_->destination(), variable.name, chunk.type);
-    emitter.add(chunk.variable, {chunk.type, {}}, chunk.number,
-                {static_cast<const std::byte*>(chunk.values),
-                 static_cast<std::size_t>(io::product(variable.chunk)) * chunk.type.bytes});
+    if (std::ssize(chunk.values) != io::product(variable.chunk) * chunk.type.bytes) {
+      throw std::logic_error(fmt::format("a chunk of {} has the wrong size", variable.name));
+    }
+    emitter.add(chunk.variable, {chunk.type, {}}, chunk.number, chunk.values);
   }
   emitter.flush();
 }

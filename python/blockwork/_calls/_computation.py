@@ -51,6 +51,7 @@ class Computation:
         self._arrays = {name: dataset[name] for name in sorted(
             own, key=lambda name: (-dataset.variables[name].size, name in dataset.coords, str(name)))}
         self._fields = _fields_of(self._arrays)
+        self._fields.reader.files.is_read_once = True
         self._fields.reader.files.add(list(self._arrays.values()))
         # Dask's tasks come last, since each can take its chunk from a slab that has been read for another variable.
         self._order = sorted(self._arrays, key=lambda name: self._fields.reader.computes_whole_chunks(dataset[name]))

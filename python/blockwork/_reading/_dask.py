@@ -247,7 +247,7 @@ def repeatable(array: Any) -> Any:
 
 
 class ComputedByDask(LazyArray):
-    """Runs the tasks of the chunks that a box touches, and keeps those that reach beyond it, since the
+    """Runs the tasks of the chunks that a box touches. It keeps the last of those chunks, since the
     next box is likely to lie in them too."""
 
     computes_whole_chunks = True
@@ -278,7 +278,6 @@ class ComputedByDask(LazyArray):
                                               starts, i, start, end in zip(self._starts, position, lower, upper))]
 
         parts = {position: part(position) for position in wanted}
-        self._kept = {position: chunk for position, chunk in self._kept.items() if parts[position].size < chunk.size}
         dtype = np.result_type(*{one.dtype for one in parts.values()})  # masked chunks of integers may differ
         return _joined({position: _fields.exactly(one, dtype) for position, one in parts.items()})[0]
 
@@ -304,12 +303,13 @@ class Translator:
         view_of: translates an array that xarray has opened.
         computed: by the names of layers, the chunks that were computed before the job. It adds to them.
         reading: gives the context in which it reads what lies beneath some arrays for that.
+        is_read_once: whether the job reads each cell only once, and so gains nothing by having the result beforehand.
     """
 
     def __init__(self, array: Any, view_of: Callable[[Any], View | Picked],
                  computed: dict[str, dict[tuple, np.ndarray]],
-                 reading: Callable[[list[Any]], contextlib.AbstractContextManager]) -> None:
-        self._array, self._graph = array, array.dask
+                 reading: Callable[[list[Any]], contextlib.AbstractContextManager], is_read_once: bool = False) -> None:
+        self._array, self._graph, self._is_read_once = array, array.dask, is_read_once
         self._view_of, self._computed, self._reading = view_of, computed, reading
         self._translate = functools.cache(self._translate)
         self._max_bytes: dict[str, float] = {}
@@ -387,7 +387,7 @@ class Translator:
         if _bytes_of(layer) <= _MAX_TINY_BYTES:
             return True
         is_small = _bytes_of(layer) <= min(_MAX_SHARED_BYTES, self._max_bytes_under(name) / _MIN_REDUCTION_FACTOR)
-        return is_small and not self._divides_among_blocks(name)
+        return is_small and not (self._is_read_once and self._divides_among_blocks(name))
 
     def _divides_among_blocks(self, name: str) -> bool:
         """As a coarsened field does: it is not broadcast, and has chunks enough for each block to compute its own."""

@@ -129,6 +129,7 @@ class Files:
         self._misread: dict[int, str] = {}  # why, for those of them that their own library cannot read rightly
         self._views: dict[Any, tuple[Any, LazyArray | None]] = {}
         self._computed: dict[str, dict[tuple, np.ndarray]] = {}  # see Translator
+        self.is_read_once = False  # likewise
         self._watch, self._script = Watch(lists_remote=True), os.getpid()
 
     def add(self, sources: Sequence[Any]) -> None:
@@ -286,7 +287,8 @@ class Files:
             return None
         with contextlib.suppress(*NOT_RECOGNISED):
             if hasattr(data, "dask"):
-                return Translator(data, self._view_of_stack, self._computed, self.reading).lazy_array()
+                return Translator(data, self._view_of_stack, self._computed, self.reading,
+                                  self.is_read_once).lazy_array()
             view = self._view_of_stack(data)
             return view if view.shape == data.shape else None
         return None
