@@ -53,3 +53,6 @@ The limit is 2^21. Testing `combine` in every block was over a third of the time
 
 ## What went wrong
 The variables of a Dataset were hashed in their order, and their names without it, so two that had swapped names gave the same fingerprint. The test of that old case found it.
+
+The warmest 30 days, `a.rolling(time=30).mean().max("time")` with `combine="max"`, first came out wrong. That word is false, but it is an easy mistake, and in a piece of 7 days every such mean is NaN.
+The script now also splits thin samples of 30, 120 and 500 cells. It leaves out those of over a million cells, so beside large dimensions that stay whole this mistake can still pass.

@@ -186,6 +186,13 @@ def test_only_a_word_divides_a_dimension(arguments, divided):
     assert {dim for dim in field.dims if seen[f"along_{dim}"].min() < 60} == divided
 
 
+@pytest.mark.parametrize("func", [lambda a: a.rolling(time=30).mean().max("time"),
+                                  lambda a: (a - a.shift(time=365)).max("time")])
+def test_a_reach_beneath_a_combine_is_refused_though_it_is_longer_than_a_block(func):
+    with pytest.raises(bw.BadInput, match="parts along time"):
+        bw.apply(func, daily(), combine="max", blocks={"time": 100}, processes=2)
+
+
 def test_combine_divides_only_what_the_result_lacks():
     def calls_and_total(a):
         return xr.Dataset({"calls": xr.ones_like(a.lat), "total": a.sum("time").cumsum("lat")})

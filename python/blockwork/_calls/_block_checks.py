@@ -58,9 +58,15 @@ class BlockChecks:
         return self._combination.weighted(returned, cutout, box)
 
     def check_trial(self, trial: Trial) -> None:
-        """A block may be too thin to be split."""
+        """A block may be too thin to be split, or shorter than the window of a running mean."""
         for dim in self._combined:
             self._check_combine(trial.cutout, trial.box, dim)
+            for cutout, box in trial.lines_along(dim):
+                whole = None
+                with contextlib.suppress(Exception), warnings.catch_warnings(action="ignore"):  # on made-up values
+                    whole = self._evaluate(cutout, box)
+                if whole is not None:
+                    self._check_combine(cutout, box, dim, whole)
 
     def checked_result(self, box: Box) -> Returned:
         """Reads a block, and calls the function. Raises BadInput."""

@@ -57,7 +57,7 @@ class UnbroadcastFields(_matching.Fields):
         largest = max(self.values(), key=lambda one: (sum(dim in named for dim in one.dims), math.prod(one.shape),
                                                       len(one.dims))).dims
         is_product = may_be_product and all(len(one.dims) <= 1 for one in self.values())
-        self.dims = tuple(sizes if is_product else dict.fromkeys([*largest, *(dim for dim in sizes if dim in named)]))
+        self.dims = tuple(dict.fromkeys([*largest, *(dim for dim in sizes if is_product or dim in named)]))
         self.sizes = {dim: sizes[dim] for dim in self.dims}
         self.shape = tuple(self.sizes.values())
         if not self.dims or 0 in self.shape:
@@ -65,12 +65,6 @@ class UnbroadcastFields(_matching.Fields):
         _maps.refuse_other_cells(self)
         self._check_order_in_files(fields)
         self.reader = _input.Input()
-
-    def chunk_boundaries(self) -> list[list[int]]:
-        for field in self.values():
-            if set(field.dims) == set(self.dims) and (boundaries := self.reader.chunk_boundaries(field)):
-                return [boundaries[field.dims.index(dim)] for dim in self.dims]
-        return []
 
     def in_memory(self, dataset: Any) -> Any:
         """Computes the small variables that the script holds. The job is refused if their files change meanwhile."""

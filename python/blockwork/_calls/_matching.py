@@ -232,7 +232,7 @@ class Fields(Mapping[str, Any]):
     def chunk_boundaries(self) -> list[list[int]]:
         """Along the grid's axes, those of the first field that spans it and is not free to divide."""
         for field in self.values():
-            if len(field.dims) == len(self.dims) and (boundaries := self.reader.chunk_boundaries(field)):
+            if set(field.dims) == set(self.dims) and (boundaries := self.reader.chunk_boundaries(field)):
                 return [boundaries[field.dims.index(dim)] for dim in self.dims]
         return []
 

@@ -3,7 +3,7 @@
 import contextlib
 import math
 import warnings
-from collections.abc import Callable, Hashable, Sequence
+from collections.abc import Callable, Hashable, Iterator, Sequence
 
 import numpy as np
 
@@ -16,6 +16,8 @@ from ._returned_block import Returned, without_halo
 _SAMPLE_LENGTH = 8
 _SAMPLE_CELLS = 1 << 17
 _SAMPLE_INFLATED_CELLS = 1 << 21
+_LINE_LENGTHS = 30, 120, 500
+_MAX_LINE_CELLS = 1 << 20
 
 
 class BlockFunction:
@@ -89,6 +91,24 @@ class Trial:
                 with contextlib.suppress(Exception), warnings.catch_warnings(action="ignore"):  # the output refuses it
                     sample = self._small_sample([dim for dim in free if dim != dims[0]])
                     self._operands.derived[name] = self._function(*sample).variables[name]
+
+    def lines_along(self, dim: Hashable) -> Iterator[tuple[Cutout, Box]]:
+        """Ever longer and thinner samples. Their values are drawn from the first, or made up if that is land."""
+        operands, size, random = self._operands, self._sizes[dim], np.random.default_rng(0)
+        for length in sorted({min(length, size) for length in _LINE_LENGTHS if size > _SAMPLE_LENGTH}):
+            box = {**self.box, dim: range(length)}
+            if math.prod(map(len, box.values())) > _SAMPLE_CELLS:
+                box |= {other: box[other][:1] for other in self._division.free if other != dim}
+            if math.prod(map(len, (wide := operands.with_halo(box)).values())) > _MAX_LINE_CELLS:
+                return
+            arrays = operands.copies(self.cutout, {**wide, dim: self.cutout.box[dim]})
+            positions = random.integers(len(self.cutout.box[dim]), size=len(wide[dim]))
+            for key, source in operands.sources.items():
+                if dim in source.dims:
+                    arrays[key] = arrays[key].take(positions, source.dims.index(dim))
+                if arrays[key].dtype.kind == "f" and np.isnan(arrays[key]).all():
+                    arrays[key] = random.uniform(1, 2, arrays[key].shape).astype(arrays[key].dtype)
+            yield Cutout(wide, arrays), box
 
     def _middle_block(self) -> tuple[Cutout, Box]:
         box = {dim: range(size)[first:first + self.lengths[dim]] for dim, size in self._sizes.items()
