@@ -26,11 +26,12 @@ from typing import Any
 
 import dask
 import psutil
-from harness import ROOT, SCRATCH, expect
+from harness import ROOT, SCRATCH, expect, family
 
 sys.path.append(str(ROOT / "tests/python"))
 import xarray_tasks as tasks  # noqa: E402
 
+SIDES = ["blockwork", "threads", "distributed"]
 LIBRARIES = "flox.xarray", "gcm_filters", "scipy.fft", "scipy.ndimage", "scipy.signal", "xgcm", "zarr"
 
 
@@ -42,7 +43,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--days-per-chunk", type=int, default=1, help="of the stores (1)")
     parser.add_argument("--cores", type=int, default=min(16, len(os.sched_getaffinity(0))), help="(16)")
     parser.add_argument("--repeats", type=int, default=1, help="the sides take turns, and the median counts (1)")
-    parser.add_argument("--scheduler", choices=["threads", "distributed"], help="run Dask only in this way")
+    parser.add_argument("--scheduler", choices=SIDES[1:], help="run Dask only in this way")
     parser.add_argument("--input", type=Path, help="a folder in which the input is kept for the next time")
     return parser.parse_args()
 
@@ -56,9 +57,9 @@ def import_libraries() -> None:
 def over_family(measure: Callable[[Any], float]) -> float:
     """The sum for this process and all below it."""
     total = 0.0
-    for process in [psutil.Process(), *psutil.Process().children(recursive=True)]:
+    for pid in family(os.getpid()):
         with contextlib.suppress(psutil.Error):
-            total += measure(process)
+            total += measure(psutil.Process(pid))
     return total
 
 
@@ -67,17 +68,20 @@ def in_a_process(function: Callable, *arguments: Any) -> int:
     (child := multiprocessing.get_context("fork").Process(target=function, args=arguments)).start()
     peak = 0.0
     while child.is_alive():
-        before = psutil.Process().children(recursive=True)
+        before = family(os.getpid())
         size = over_family(lambda process: process.memory_full_info().pss)
-        if before == psutil.Process().children(recursive=True):  # a fork or an exit changes every share
+        if before == family(os.getpid()):  # a fork or an exit changes every share
             peak = max(peak, size)
-        child.join(0.05)
+        child.join(0.1)
     expect(child.exitcode == 0, f"{function.__name__} failed for {arguments[0]}")
     return int(peak) >> 20
 
 
 def run(task: str, side: str, folder: Path, cores: int) -> None:
+    os.sched_setaffinity(0, sorted(os.sched_getaffinity(0))[:cores])  # the parent may watch from the others
     os.chdir(folder)
+    os.dup2(os.open("log", os.O_WRONLY | os.O_CREAT), 2)
+    sys.stderr = sys.stdout  # so that an exception still shows
     sys.argv[1:] = [f"--processes={cores}"]
     with contextlib.ExitStack() as stack:
         if side == "distributed":
@@ -98,25 +102,30 @@ def compare(task: str, *folders: Path) -> None:
     tasks.assert_same(*(tasks.answer_in(one, pickle.loads((one / "answer").read_bytes())) for one in folders))
 
 
+def remove_outputs(folder: Path) -> None:
+    for path in [path for side in SIDES for path in (folder / side).iterdir() if not path.is_symlink()]:
+        shutil.rmtree(path) if path.is_dir() else path.unlink()
+
+
 def measure(task: str, sides: list[str], arguments: argparse.Namespace) -> dict[str, list[float]]:
     """For each side, the medians of the seconds, the processor seconds and the memory."""
     runs: dict[str, list] = {side: [] for side in sides}
     for _ in range(arguments.repeats):
-        with tempfile.TemporaryDirectory(dir=SCRATCH) as scratch:
-            for side in sides:
-                (folder := Path(scratch, side).absolute()).mkdir()
-                tasks.link_ocean(arguments.input.absolute(), folder)
-                peak = in_a_process(run, task, side, folder, arguments.cores)
-                runs[side].append([*map(float, (folder / "seconds").read_text().split()), peak])
+        for side in sides:
+            peak = in_a_process(run, task, side, folder := arguments.input / side, arguments.cores)
+            runs[side].append([*map(float, (folder / "seconds").read_text().split()), peak])
+            if arguments.repeats > 1:
                 print("{},{},{:.2f},{:.2f},{}".format(task, side, *runs[side][-1]), file=sys.stderr)
-            in_a_process(compare, task, *(Path(scratch, side) for side in sides[:2]))
+        in_a_process(compare, task, *(arguments.input / side for side in sides[:2]))
+        remove_outputs(arguments.input)
     return {side: list(map(statistics.median, zip(*own))) for side, own in runs.items()}
 
 
 def report(arguments: argparse.Namespace) -> None:
-    sides = ["blockwork", *([arguments.scheduler] if arguments.scheduler else ["threads", "distributed"])]
-    print(f"{arguments.days * arguments.rows ** 2 * 8 >> 20} MB in each variable, on {arguments.cores} cores. Each cell "
-          f"has Blockwork, and then Dask ({', '.join(sides[1:])}).\n\n"
+    sides = ["blockwork", arguments.scheduler] if arguments.scheduler else SIDES
+    remove_outputs(arguments.input)
+    print(f"{arguments.days * arguments.rows ** 2 * 8 >> 20} MB in each variable, on {arguments.cores} cores. Each "
+          f"cell has Blockwork, and then Dask ({', '.join(sides[1:])}).\n\n"
           "| task | lines | seconds | processor seconds | MB | times as fast | misses |\n" + "| --- " * 7 + "|")
     speedups = []
     for task, code in tasks.TASKS.items():
@@ -139,7 +148,6 @@ def report(arguments: argparse.Namespace) -> None:
 def main() -> None:
     arguments = parse_arguments()
     expect(arguments.rows % 4 == 0, "--rows must be a multiple of 4, for the coarsening")
-    os.sched_setaffinity(0, sorted(os.sched_getaffinity(0))[:arguments.cores])
     SCRATCH.mkdir(parents=True, exist_ok=True)
     import_libraries()
     dask.config.set(num_workers=arguments.cores)
@@ -152,8 +160,11 @@ def main() -> None:
             words, sys.argv[1:] = sys.argv[1:], []  # they are no run options
             tasks.write_ocean(folder.absolute(), arguments.days, arguments.rows, arguments.days_per_chunk)
             sys.argv[1:] = words
+        for side in (folder / side for side in SIDES if not (folder / side).exists()):
+            side.mkdir()
+            tasks.link_ocean(folder.absolute(), side)
         # An analyst's process is younger than its input. Dask's guide asks for one thread of BLAS in each task.
-        sys.exit(subprocess.run([sys.executable, *sys.argv, "--input", folder],
+        sys.exit(subprocess.run([sys.executable, *sys.argv, "--input", folder.absolute()],
                                 env=os.environ | {"OPENBLAS_NUM_THREADS": "1"}).returncode)
     finally:
         if not arguments.input:

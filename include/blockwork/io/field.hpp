@@ -41,7 +41,7 @@ struct WholeChunk {
   std::uint32_t variable = 0;  // in the order in which they were added
   std::int64_t number = 0;     // in the C order of the chunks
   ElementType type;
-  const void* values = nullptr;
+  std::span<const std::byte> values;
 };
 
 // For Job::write_field. Copies refer to the same file. Declare everything before the job runs: a
@@ -64,6 +64,10 @@ class FieldOutput {
   // Or asks for chunks that are whole along each axis that the blocks leave whole, such as time
   // series. Otherwise a large block's chunks are divided along its first axes.
   void keep_axes_whole();
+
+  // Lets the job read the earlier output of this name, as it must to write it anew with more in it.
+  // Otherwise no output may replace an input.
+  void may_replace_input();
 
   // Adds a variable with a value for every cell. Its attributes may include a `_FillValue`.
   template <class T>
