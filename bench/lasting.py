@@ -1,6 +1,7 @@
 """What the lasting copy costs a census, how far it lags, and how long a new fleet takes to go on from it.
 
-Each machine is a node on this host with a core of its own. The bucket is the tests' server, with 30 ms for each request.
+Each machine is a node on this host with a core of its own.
+The bucket is the tests' server, with 30 ms for each request.
 """
 import contextlib
 import json

@@ -195,6 +195,6 @@ def test_the_recipe_for_a_spot_fleet(jobs, s3):
     fleets.shim.allow(FOR_EVER)
     assert [node.wait() for node in fleets.nodes] == [0, 0], fleets.nodes[0].stderr
     assert any(note["event"] == "retrieval" for node in fleets.nodes for note in node.events())
-    assert blockwork("census", census.input, "-o", jobs.folder / "right.csv", "--dir", jobs.folder / "right").returncode == 0
+    assert jobs.start("census", census.input, "-o right.csv").outcome()["eddies"] > 0
     assert s3.get("s3://ocean/run7/eddies.csv") == (jobs.folder / "right.csv").read_bytes()
     assert not [url for url in s3.list("s3://ocean/") if "/lasting-" in url]

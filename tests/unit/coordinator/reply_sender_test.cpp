@@ -8,10 +8,11 @@ std::string second_decision(TestCluster& c, const std::function<void(TestCluster
   ReplySender sender(c.context);
   const ReplicaPlanner::Requests requests;
   const OutputDriver output;
-  sender.send(c.snapshot(), {{}, requests, output});
+  const CopyPlanner copies(c.context, c.record);
+  sender.send(c.snapshot(), {{}, requests, output, copies});
   c.host.sent.clear();
   if (change) change(c);
-  sender.send(c.snapshot(), {{}, requests, output});
+  sender.send(c.snapshot(), {{}, requests, output, copies});
   std::string kinds;
   for (const NodeMessage& message : c.host.sent["m1"])
     kinds += std::holds_alternative<Update>(message) ? "record, " : "reply";
