@@ -28,8 +28,9 @@ std::vector<fs::path> visible_stores_of(const Record& record, LogId stripe) {
 
 }  // namespace
 
-StripeWait::StripeWait(const PreparedJob& job, const Record& record, OutputFiles& outputs)
-    : job_(job), record_(record), outputs_(outputs) {
+StripeWait::StripeWait(const PreparedJob& job, const Record& record, OutputFiles& outputs,
+                       std::optional<Hash>& given_up)
+    : job_(job), record_(record), outputs_(outputs), given_up_(given_up) {
   outputs.set_stripe_holders(find_stripe_holders(record, nullptr));
 }
 
@@ -52,14 +53,19 @@ void StripeWait::on_absent(const OutputPiece& piece) {
     say(fmt::format("the job has finished, but a part of its output must come from {}; waiting",
                     holders));
   }
-  if (now - awaited_since_ < job_.setup.settings.timeouts.stripe_holders_timeout()) return;
+  // The full wait costs a publisher its role, which it needs to declare the stripe lost.
+  const Duration patience = given_up_ == piece.hash
+                                ? Timeouts::role_timeout
+                                : job_.setup.settings.timeouts.stripe_holders_timeout();
+  if (now - awaited_since_ < patience) return;
   const std::string why = fmt::format(
       "the job has finished, but a part of its output has not come from {}. To write the output, "
       "run this on all of the job's machines together: {}. If that part is lost, compute the job "
       "again with: {}",
       holders, job_.resume_command(), job_.resume_command(/*drops_commit=*/true));
-  if (job_.setup.settings.on_loss == OnLoss::redo) throw StripeLost(why);
-  throw JobFailed(why);
+  if (job_.setup.settings.on_loss == OnLoss::wait) throw JobFailed(why);
+  given_up_ = piece.hash;
+  throw StripeLost(why);
 }
 
 }  // namespace bw

@@ -10,8 +10,9 @@ namespace bw {
 
 class StripeWait {
  public:
-  // Tells `outputs` of the holders that the record names.
-  StripeWait(const PreparedJob& job, const Record& record, OutputFiles& outputs);
+  // Tells `outputs` of the holders that the record names. `given_up` outlasts one attempt to write.
+  StripeWait(const PreparedJob& job, const Record& record, OutputFiles& outputs,
+             std::optional<Hash>& given_up);
 
   // Call it after each try that has failed. It looks for holders that have been launched again,
   // then names the machines that it waits for, and in the end throws JobFailed.
@@ -21,6 +22,7 @@ class StripeWait {
   const PreparedJob& job_;
   const Record& record_;
   OutputFiles& outputs_;
+  std::optional<Hash>& given_up_;  // the piece for which an earlier attempt has waited in vain
   std::unique_ptr<Registers> registers_;
   WatchedClock clock_;
   Hash awaited_;

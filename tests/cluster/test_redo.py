@@ -60,7 +60,7 @@ def test_holders_that_return_before_they_are_overtaken_bring_their_commit_back(c
 
 def test_input_that_cannot_be_read_again_is_waited_for(jobs, start_node):
     probe = Probe(jobs, 20, "one-off").set("repaired").set("hold")
-    first, *others = (start_node(name, probe.command("--json")) for name in "abc")
+    first, *others = (start_node(name, probe.command("--json"), more=["--lasting-copy none"]) for name in "abc")
     first.wait_for(lambda status: status["committed_round"] is not None)
     stopped = [pid for node in others for pid in node.processes()]
     send_signal(stopped, signal.SIGSTOP)
