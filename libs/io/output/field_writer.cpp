@@ -5,6 +5,7 @@
 
 #include "base/task_pool.hpp"
 #include "io/output/draft_writer.hpp"
+#include "io/output/earlier_arrays.hpp"
 #include "io/output/field_file.hpp"
 
 namespace bw::io {
@@ -13,11 +14,13 @@ namespace {
 class FieldWriter final : public DraftWriter {
  public:
   FieldWriter(FieldFile& file, std::string attempt)
-      : file_(file),
-        attempt_(std::move(attempt)),
-        layouts_(file.variables().size()),
-        is_written_(file.variables().size(),
-                    std::vector<bool>(file.records().count * file.chunks().chunk_count())) {}
+      : file_(file), attempt_(std::move(attempt)), layouts_(file.variables().size()) {
+    for (std::size_t variable = 0; variable < layouts_.size(); ++variable) {
+      is_written_.emplace_back(product(file.chunk_counts(variable)));
+    }
+    copy_earlier_output(file.destination(),
+                        [&] { earlier_ = std::make_unique<EarlierArrays>(file.destination()); });
+  }
 
   void write(const Bytes& bytes) override {
     Piece piece = open_piece(bytes);
@@ -40,7 +43,7 @@ class FieldWriter final : public DraftWriter {
     for (std::size_t variable = 0; variable < is_written_.size(); ++variable) {
       const auto missing = std::ranges::find(is_written_[variable], false);
       if (missing == is_written_[variable].end()) continue;
-      fail(variable, (missing - is_written_[variable].begin()) % file_.chunks().chunk_count(),
+      fail(variable, missing - is_written_[variable].begin(),
            "were never written: write_field must be reached once in every window or iteration");
     }
     pool_.wait_for_all();
@@ -48,15 +51,28 @@ class FieldWriter final : public DraftWriter {
   }
 
  private:
+  std::int64_t index_of(const FieldChunk& chunk) const {
+    return chunk.record * file_.chunks().chunk_count() + chunk.number;
+  }
+
+  Shape position_of(std::size_t variable, std::int64_t index) const {
+    Shape position = file_.chunk_counts(variable);
+    for (auto count = position.rbegin(); count != position.rend(); ++count) {
+      const std::int64_t along = std::exchange(*count, index % *count);
+      index /= along;
+    }
+    return position;
+  }
+
   void note(const FieldChunk& chunk) {
+    const std::int64_t index = index_of(chunk);
     std::optional<CellLayout>& layout = layouts_.at(chunk.variable);
     if (!layout) layout = chunk.layout;
     if (layout != chunk.layout) {
-      fail(chunk.variable, chunk.number, "have another type or other axes than the first block's");
+      fail(chunk.variable, index, "have another type or other axes than the first block's");
     }
-    const std::int64_t index = chunk.record * file_.chunks().chunk_count() + chunk.number;
     if (is_written_[chunk.variable].at(index)) {
-      fail(chunk.variable, chunk.number,
+      fail(chunk.variable, index,
            "were written twice: in a loop, the field needs a dimension for it (along_loop)");
     }
     is_written_[chunk.variable][index] = true;
@@ -69,19 +85,32 @@ class FieldWriter final : public DraftWriter {
       if (!layout) return false;
       layouts.push_back(*layout);
     }
-    arrays_ = open_array_writer(file_.destination(), attempt_, file_.describe(layouts));
+    DatasetDescription dataset = file_.describe(layouts);
+    copy_earlier_output(file_.destination(), [&] { earlier_->lengthen(dataset); });
+    arrays_ = open_array_writer(file_.destination(), attempt_, dataset);
+    copy_earlier_output(file_.destination(),
+                        [&] { earlier_->write_kept_chunks(dataset, *arrays_); });
     return true;
   }
 
   void place(const FieldChunk& chunk, const Part& encoded) const {
-    const Shape position = file_.in_file(chunk.record, file_.chunks().position(chunk.number));
+    Shape position = position_of(chunk.variable, index_of(chunk));
+    if (earlier_) position.front() += file_.destination().succession().kept;
     arrays_->write_chunk(chunk.variable, position, encoded);
   }
 
-  [[noreturn]] void fail(std::size_t variable, std::int64_t chunk, std::string_view what) const {
-    file_.destination().fail(
-        fmt::format("the cells of {} from ({}) on {}", file_.variables()[variable].name,
-                    fmt::join(file_.chunks().bounds(chunk).lower, ", "), what));
+  [[noreturn]] void fail(std::size_t variable, std::int64_t index, std::string_view what) const {
+    Shape first = position_of(variable, index);
+    if (file_.is_on_grid()) {
+      const Box bounds = file_.chunks().bounds(index % file_.chunks().chunk_count());
+      first.assign(bounds.lower.begin(), bounds.lower.end());
+    } else {
+      std::ranges::transform(first, file_.variables()[variable].chunk, first.begin(),
+                             std::multiplies());
+    }
+    file_.destination().fail(fmt::format("the cells of {} from ({}) on {}",
+                                         file_.variables()[variable].name, fmt::join(first, ", "),
+                                         what));
   }
 
   FieldFile& file_;
@@ -89,6 +118,7 @@ class FieldWriter final : public DraftWriter {
   std::vector<std::optional<CellLayout>> layouts_;    // by variable
   std::vector<std::vector<bool>> is_written_;         // by variable, then by record and chunk
   std::vector<std::pair<FieldChunk, Part>> waiting_;  // for `arrays_` to be opened
+  std::unique_ptr<EarlierArrays> earlier_;            // if some of that is kept
   std::unique_ptr<ArrayWriter> arrays_;
   TaskPool pool_{file_.destination().writing_threads()};
 };

@@ -1,7 +1,7 @@
 """Translates a Dask array into a lazy array, so that the engine's reader reads the files beneath it.
 
-Slicing, transposing, joining and functions that work cell by cell are translated, and need Dask no
-more. Any other graph is left to Dask a chunk at a time, with the engine's reader in place of
+Slicing, picking, transposing, joining, coarsening and functions that work cell by cell are translated,
+and need Dask no more. Any other graph is left to Dask a chunk at a time, with the engine's reader in place of
 xarray's. Either way, a small result of a large computation, such as the mean in
 `sst - sst.mean("time")`, is computed once before the job, since every block would need it.
 
@@ -25,8 +25,10 @@ import numpy as np
 
 from .._plans import _fields
 from . import _graphs, _versions
+from ._coarsened import Coarsened, factors_of
 from ._datasets import selection_of
-from ._lazy import NOT_RECOGNISED, Boundaries, Corner, Expression, Indexed, LazyArray, Picked, View, require
+from ._lazy import (NOT_RECOGNISED, Boundaries, Corner, Expression, Indexed, LazyArray, Picked, View, is_stored,
+                    require)
 from ._retries import repeated
 
 Chunks = tuple[tuple[int, ...], ...]  # Dask's: the lengths along each axis
@@ -35,14 +37,16 @@ Translation = tuple[Any, Chunks | None]  # a lazy array, and its chunks if they 
 _OPERATORS = [getattr(operator, name) for name in (
     "abs add and_ eq floordiv ge gt invert le lt mod mul ne neg or_ pow sub truediv xor".split())]
 _REARRANGEMENTS = {"broadcast_to", "concatenate", "getitem", "rechunk-merge", "transpose"}
+_MEAN = "mean_agg-aggregate"
 
-# Limits on what is computed before the job: any array, one that is in memory already, and the
+# Limits on what is computed before the job: any array, and one that is in memory already or is the
 # result of a reduction.
 _MAX_TINY_BYTES = 1 << 12
-_MAX_COPIED_BYTES = 64 << 20
-_MAX_REDUCED_BYTES = 256 << 20
+_MAX_SHARED_BYTES = 256 << 20
 _MIN_REDUCTION_FACTOR = 4
+_CHUNKS_WORTH_A_JOB = 32
 
+_MAX_COPIED_BYTES = 64 << 20  # of an array that a task holds
 _MAX_COPIES = 2  # of each layer, on average, in a formula that is sliced again
 
 _copying_layers: dict[int, Any] = {}  # by the ids of the layers for which they stand
@@ -106,6 +110,11 @@ class _ForGetter:
         self.shape, self.ndim, self.dtype = view.shape, len(view.shape), dtype
 
     def __getitem__(self, key: Any) -> np.ndarray:
+        if isinstance(key, tuple) and len(key) == self.ndim and all(
+                isinstance(item, slice) and item.step in (None, 1) for item in key):
+            lower, upper = zip(*(item.indices(length)[:2] for item, length in zip(key, self.shape)))
+            if all(map(operator.lt, lower, upper)):
+                return np.asarray(self._view.read(lower, upper))
         try:
             dropped = tuple(0 if isinstance(item, (int, np.integer)) else slice(None) for item in key)
             part = Picked.of(self._view, [[item] if isinstance(item, (int, np.integer)) else item for item in key])
@@ -241,6 +250,8 @@ class ComputedByDask(LazyArray):
     """Runs the tasks of the chunks that a box touches. It keeps the last of those chunks, since the
     next box is likely to lie in them too."""
 
+    computes_whole_chunks = True
+
     def __init__(self, array: Any) -> None:
         import dask
 
@@ -292,12 +303,13 @@ class Translator:
         view_of: translates an array that xarray has opened.
         computed: by the names of layers, the chunks that were computed before the job. It adds to them.
         reading: gives the context in which it reads what lies beneath some arrays for that.
+        is_read_once: whether the job reads each cell only once, and so gains nothing by having the result beforehand.
     """
 
     def __init__(self, array: Any, view_of: Callable[[Any], View | Picked],
                  computed: dict[str, dict[tuple, np.ndarray]],
-                 reading: Callable[[list[Any]], contextlib.AbstractContextManager]) -> None:
-        self._array, self._graph = array, array.dask
+                 reading: Callable[[list[Any]], contextlib.AbstractContextManager], is_read_once: bool = False) -> None:
+        self._array, self._graph, self._is_read_once = array, array.dask, is_read_once
         self._view_of, self._computed, self._reading = view_of, computed, reading
         self._translate = functools.cache(self._translate)
         self._max_bytes: dict[str, float] = {}
@@ -323,7 +335,7 @@ class Translator:
         for name in self._graph.layers:
             if _kind(str(name)) in ("concatenate", "getitem") and (part := self.selection(name)):
                 nodes = part.nodes() if isinstance(part, Expression) else [part]
-                yield ([node for node in nodes if isinstance(node, (View, Picked))],
+                yield ([node for node in nodes if is_stored(node)],
                        types.SimpleNamespace(dask=self._graph.cull_layers([name])))
 
     def _graph_for(self, name: str) -> Any:
@@ -371,9 +383,18 @@ class Translator:
         if _kind(name) in _REARRANGEMENTS or _elementwise_function(layer) or f"original-{name}" in inputs:
             return False
         if not inputs and name.startswith(("array-", "xarray-")):
-            return _bytes_of(layer) <= _MAX_COPIED_BYTES
-        return _bytes_of(layer) <= min(_MAX_REDUCED_BYTES, max(
-            _MAX_TINY_BYTES, self._max_bytes_under(name) / _MIN_REDUCTION_FACTOR))
+            return _bytes_of(layer) <= _MAX_SHARED_BYTES
+        if _bytes_of(layer) <= _MAX_TINY_BYTES:
+            return True
+        is_small = _bytes_of(layer) <= min(_MAX_SHARED_BYTES, self._max_bytes_under(name) / _MIN_REDUCTION_FACTOR)
+        return is_small and not (self._is_read_once and self._divides_among_blocks(name))
+
+    def _divides_among_blocks(self, name: str) -> bool:
+        """As a coarsened field does: it is not broadcast, and has chunks enough for each block to compute its own."""
+        layer = self._graph.layers[name]
+        is_broadcast = math.prod(layer.collection_annotations["shape"]) < self._array.size
+        return not is_broadcast and (len(layer) >= _CHUNKS_WORTH_A_JOB or (
+            _kind(name) == _MEAN and self.selection(name) is not None))
 
     def _max_bytes_under(self, name: str) -> float:
         """Of the arrays that a layer is computed from. A slice does not count what it leaves out."""
@@ -400,6 +421,8 @@ class Translator:
             return self._view_of(opened), chunks
         if function := _elementwise_function(layer):
             return self._expression(layer, function)
+        if _kind(name) == _MEAN:
+            return self._coarsening(name)
         require(_kind(name) in _REARRANGEMENTS)
         if _kind(name) == "concatenate":
             return self._concatenation(name)
@@ -407,6 +430,8 @@ class Translator:
         array, chunks = self._translate(below)
         # A slice copies the formula beneath it, so the copies multiply with each pass of a filter.
         require(not isinstance(array, Expression) or len(array.nodes()) <= _MAX_COPIES * len(self._graph.layers))
+        if _kind(name) == "getitem" and any(str(key).startswith("shuffle-taker-") for key in layer):
+            return self._picking(name, array, chunks)
         if _kind(name) == "getitem":
             return self._slicing(name, array, chunks)
         if _kind(name) == "transpose":
@@ -465,6 +490,41 @@ class Translator:
                 along = sum((one[axis] for one in chunks), ())
                 return View.join(views, axis), (*chunks[0][:axis], along, *chunks[0][axis + 1:])
         return self._translate(*self._graph.dependencies[name])
+
+    def _coarsening(self, name: str) -> Translation:
+        from dask.array.reductions import mean_chunk, nannumel
+
+        layers, (of_chunks,) = self._graph.layers, self._graph.dependencies[name]
+        reshaped, = self._graph.dependencies[of_chunks]
+        task, about = layers[of_chunks].task, layers[name].collection_annotations
+        require(_kind(reshaped) == "reshape" and task.func.func is mean_chunk and about["dtype"].name in (
+            "float32", "float64") and task.func.keywords == dict(sum=np.nansum, numel=nannumel, dtype=about["dtype"]))
+        array, _ = self._translate(*self._graph.dependencies[reshaped])
+        factors = factors_of(array.shape, layers[reshaped].collection_annotations["shape"], task.kwargs["axis"])
+        require((coarsened := Coarsened(array, factors, about["dtype"])).shape == tuple(about["shape"]))
+        return coarsened, about.get("chunks")
+
+    def _picking(self, name: str, array: Any, chunks: Any) -> Translation:
+        """Positions along one axis, as in `clim.sel(month=time.dt.month)`. The tasks are run on the positions."""
+        from dask.core import get
+        from dask.optimization import cull
+
+        layer, (below,) = self._graph.layers[name], self._graph.dependencies[name]
+        axis, = {axis for key in layer if str(key).startswith("shuffle-taker-")
+                 for axis, item in enumerate(layer[key].value[1]) if not isinstance(item, slice) or item != slice(None)}
+
+        def along_axis(item: Any, otherwise: Any) -> list[Any]:
+            return [item if other == axis else otherwise for other in range(len(chunks))]
+
+        starts = itertools.accumulate(chunks[axis], initial=0)
+        positions = {(below, *along_axis(i, 0)): np.arange(start, end).reshape(along_axis(-1, 1))
+                     for i, (start, end) in enumerate(itertools.pairwise(starts))}
+        about = layer.collection_annotations
+        keys = list(itertools.takewhile(layer.__contains__, ((name, *along_axis(i, 0)) for i in itertools.count())))
+        picked = [np.ravel(part) for part in get(cull(dict(layer) | positions, keys)[0], keys)]
+        result = Picked.of(array, along_axis(np.concatenate(picked), slice(None)))
+        require(result.shape == tuple(about["shape"]))
+        return result, (*chunks[:axis], tuple(map(len, picked)), *chunks[axis + 1:])
 
     def _slicing(self, name: str, array: Any, chunks: Any) -> Translation:
         offsets = [list(itertools.accumulate(lengths, initial=0)) for lengths in chunks]
