@@ -90,7 +90,7 @@ def test_a_node_can_start_late_and_again(jobs, start_node):
 
 def test_a_replaced_machine_that_wakes_waits_for_the_holder_that_has_its_name(jobs, start_node):
     probe = Probe(jobs).set("slow")
-    command = probe.command("--json --commit 5 --on-loss wait")
+    command = probe.command("--json --commit 5 --on-loss wait --lasting-copy none")
     ash, replaced = (start_node(name, command, machines=2) for name in NAMES[:2])
     ash.wait_for_commit()
     send_signal(replaced.processes(), signal.SIGSTOP)

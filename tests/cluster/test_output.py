@@ -404,7 +404,7 @@ def test_an_earlier_output_does_not_stand_in_for_a_missing_piece(cluster, jobs):
 def test_a_holder_that_was_given_up_on_leaves_the_pieces_of_the_commit_alone(cluster, jobs):
     """It wakes when the other machine has run the job again, and has died as it wrote the output."""
     load = Writing(jobs.folder / "table.csv", jobs.folder / "field.zarr", cells=(40, 21, 30), flaw="dice one-off")
-    holder, other = cluster.build(load, 2).on_nfs().start()
+    holder, other = cluster.build(load, 2, "--lasting-copy none").on_nfs().start()
     commit_some_output(cluster, jobs.folder)
     other.kill()
     cluster.wait_until_lost(other)
