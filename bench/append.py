@@ -11,7 +11,7 @@ DAYS = int(os.environ.get("BENCH_APPEND_DAYS", 60))
 
 
 def write_day(folder: Path, day: int) -> Path:
-    """Noise, which has about 70,000 eddies."""
+    """Noise, which has about 100,000 eddies."""
     path = folder / f"day{day:04}.nc"
     with netCDF4.Dataset(path, "w") as file:
         for name, values, units in (("time", np.array([day]), "days since 2001-01-01"),

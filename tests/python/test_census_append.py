@@ -101,8 +101,8 @@ def test_it_gives_the_outputs_of_a_full_run(jobs, table, field, gap):
 @pytest.mark.parametrize("table, field", FORMATS)
 def test_in_a_bucket(jobs, s3, table, field):
     record = Record(jobs, table, field, "--gap 1", at="s3://bucket/")
-    for first, end, how in (0, 5, ""), (3, 7, "--append"), (5, 12, "--append"):
-        record.run(first, end, how)
+    for first, end in (0, 5), (3, 7), (5, 12):
+        record.run(first, end)
     for name in record.names:
         s3.download(record.at + name, jobs.folder / name)
     record.assert_reaches(12)
@@ -217,6 +217,24 @@ def test_a_job_that_is_killed_between_its_outputs(jobs, table, field, exchange, 
         record.assert_refuses("reach as far", 3, 6)
         record.run(3, 10)
     record.assert_reaches(7 if resumes else 10)
+
+
+@pytest.mark.parametrize("first, key", [(0, "labels.zarr/eddy/c.0"), (3, "labels.zarr/eddy/zarr.json"),
+                                        (3, "eddies.zarr/id/zarr.json")])
+def test_a_job_that_is_killed_while_it_switches_a_store_in_a_bucket(jobs, s3, first, key):
+    record = Record(jobs, "zarr", options="--gap 1", at="s3://bucket/")
+    if first:
+        record.run(0, 5)
+    before = s3.objects(record.at + key)
+    s3.faults(latency_ms=10)
+    killed = record.start(first, 8)
+    wait_until(lambda: s3.objects(record.at + key) != before, "the switch")
+    killed.kill()
+    s3.faults(latency_ms=0)
+    jobs.resume(killed).outcome()
+    for name in record.names:
+        s3.download(record.at + name, jobs.folder / name)
+    record.assert_reaches(8)
 
 
 def test_a_catalog_that_a_killed_job_has_set_aside_is_not_begun_anew(jobs):

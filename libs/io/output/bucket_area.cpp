@@ -228,7 +228,8 @@ class BucketArea final : public StagingArea {
     if (store->objects.empty()) return std::nullopt;
     return Occupant{.is_intact = std::bind_front(&StoreListing::is_intact, store),
                     .stamp = store->stamp(),
-                    .version = store->version()};
+                    .version = store->version(),
+                    .root = store->objects.contains(root_metadata) ? store->etag_of_root() : ""};
   }
 
   const Destination& destination_;

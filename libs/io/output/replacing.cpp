@@ -8,6 +8,7 @@ namespace {
 std::string objection(const Destination& destination, Scrutiny scrutiny,
                       Replacement::Passed& passed) {
   passed.stamp.clear();
+  passed.edition.clear();
   passed.is_lent = false;
   // Another writer may publish while the output is being read, and the verdict is then void.
   constexpr int max_tries = 10;
@@ -24,7 +25,7 @@ std::string objection(const Destination& destination, Scrutiny scrutiny,
     if (occupant->is_empty) return "";
     if (occupant->version == failed) break;
     if (occupant->version == passed.version || occupant->is_intact(scrutiny)) {
-      passed = {occupant->version, occupant->stamp, occupant->is_lent};
+      passed = {occupant->version, occupant->stamp, occupant->is_lent, occupant->edition()};
       return "";
     }
     if (occupant->is_lent) return "";  // It is not condemned, so the writer keeps it.
@@ -51,7 +52,7 @@ void Replacement::check() {
   const std::string reason =
       objection(destination_, keeps_files ? Scrutiny::at_the_start : Scrutiny::in_full, passed_);
   if (!reason.empty()) destination_.fail(reason);
-  check_succession(destination_, passed_.stamp);
+  check_succession(destination_, passed_.edition);
 }
 
 }  // namespace bw::io

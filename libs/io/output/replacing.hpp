@@ -35,6 +35,7 @@ class Replacement {
     std::optional<std::string> version;  // that was found intact, and need not be read again
     std::string stamp;
     bool is_lent = false;
+    std::string edition{};  // see Occupant
   };
 
  private:

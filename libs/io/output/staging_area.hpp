@@ -54,6 +54,11 @@ struct Occupant {
   bool is_lent = false;
   std::function<std::string()> recorded_seal{};  // in a folder; see detail::Sealed
   std::function<std::string()> note{};  // of a CSV, which has no place for it; see succession.hpp
+  // Of a store in a bucket, whose stamp changes step by step while it is replaced: the ETag of its
+  // root, which says what readers see. It is empty until there is a root.
+  std::optional<std::string> root{};
+
+  std::string edition() const { return is_empty ? "" : root.value_or(stamp); }
 };
 
 // The output while it is being made in an attempt. Nobody else writes to it, and nobody can open it

@@ -48,8 +48,8 @@ void refuse_if_set_aside(const Destination& destination) {
 
 }  // namespace
 
-void check_succession(const Destination& destination, const std::string& stamp) {
-  if (destination.succession().replaced_stamp.value_or(stamp) == stamp) return;
+void check_succession(const Destination& destination, const std::string& edition) {
+  if (destination.succession().replaced_stamp.value_or(edition) == edition) return;
   if (has_own_note(destination)) return;
   destination.fail(
       "another job or program has changed it since this job began to append to it; start a new "
@@ -58,7 +58,7 @@ void check_succession(const Destination& destination, const std::string& stamp) 
 
 void copy_earlier_output(const Destination& destination, const std::function<void()>& copy) try {
   if (destination.succession().kept == 0) return;
-  check_succession(destination, destination.area().occupant().value_or(Occupant()).stamp);
+  check_succession(destination, destination.area().occupant().value_or(Occupant()).edition());
   copy();
 } catch (const BadInput& error) {
   destination.fail(error.what());
@@ -69,7 +69,7 @@ void copy_earlier_output(const Destination& destination, const std::function<voi
 detail::EarlierOutput detail::find_earlier_output(const std::string& path) {
   const io::Destination destination(path);
   const std::optional<io::Occupant> occupant = destination.area().occupant();
-  if (!occupant || (occupant->obstacle.empty() && occupant->is_empty)) {
+  if (!occupant || (occupant->obstacle.empty() && occupant->edition().empty())) {
     io::refuse_if_set_aside(destination);
     return {};
   }
@@ -82,7 +82,7 @@ detail::EarlierOutput detail::find_earlier_output(const std::string& path) {
         "it away, and run on the whole record",
         path));
   }
-  return {occupant->stamp, io::note_of(destination, *occupant)};
+  return {occupant->edition(), io::note_of(destination, *occupant)};
 }
 
 void detail::set_succession(Output& output, Succession succession) {

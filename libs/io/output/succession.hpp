@@ -18,9 +18,8 @@ class Successor {
   ~Successor() = default;
 };
 
-// Throws JobFailed if the job may not replace the output that has this stamp, or none if it is
-// empty.
-void check_succession(const Destination& destination, const std::string& stamp);
+// Throws JobFailed if the job may not replace that Occupant::edition, which is empty for no output.
+void check_succession(const Destination& destination, const std::string& edition);
 
 // Calls `copy` if the output keeps anything. That reads the earlier output as if it were input.
 void copy_earlier_output(const Destination& destination, const std::function<void()>& copy);
