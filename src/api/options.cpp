@@ -12,7 +12,7 @@
 
 #include "runtime/system.hpp"
 #include "runtime/words.hpp"
-#include "storage/storage.hpp"
+#include "storage/lasting/lasting.hpp"
 
 // A job may use another version of CLI11, whose inline functions must not replace ours.
 #define CLI blockwork_cli
@@ -59,12 +59,27 @@ void set_recovery(RunOptions& options, Text text) {
   options.recovery = text == "replay" ? Recovery::replay : Recovery::rollback;
 }
 
-void set_failure_timeout(RunOptions& options, Text text) {
-  const auto [end, error] =
-      std::from_chars(text.data(), text.data() + text.size(), options.failure_timeout_seconds);
+void set_on_loss(RunOptions& options, Text text) {
+  if (text != "redo" && text != "wait")
+    throw BadInput(fmt::format("--on-loss must be redo or wait, not '{}'", text));
+  options.on_loss = text == "redo" ? OnLoss::redo : OnLoss::wait;
+}
+
+double parse_seconds(Text option, Text text) {
+  double seconds = 0;
+  const auto [end, error] = std::from_chars(text.data(), text.data() + text.size(), seconds);
   if (error != std::errc() || end != text.data() + text.size()) {
-    throw BadInput(fmt::format("--failure-timeout must be a number of seconds, not '{}'", text));
+    throw BadInput(fmt::format("{} must be a number of seconds, not '{}'", option, text));
   }
+  return seconds;
+}
+
+void set_failure_timeout(RunOptions& options, Text text) {
+  options.failure_timeout_seconds = parse_seconds("--failure-timeout", text);
+}
+
+void set_grace(RunOptions& options, Text text) {
+  options.grace_seconds = parse_seconds("--grace", text);
 }
 
 Fault parse_fault(Fault::Kind kind, Text text) {
@@ -163,8 +178,12 @@ class Parser {
     add("--commit", "auto|every|N", "take a checkpoint every N rounds (auto)", set_commit);
     add("--recovery", "replay|rollback", "run only the lost blocks again, or all of them (replay)",
         set_recovery);
+    add("--on-loss", "redo|wait",
+        "compute blocks with no live copy again after 20 s or more, or wait for one (redo)",
+        set_on_loss);
     add("--failure-timeout", "SECONDS", "how long a machine may go unheard (1.5)",
         set_failure_timeout);
+    add("--grace", "SECONDS", "how long a machine may take to leave after SIGTERM (20)", set_grace);
     add_number("--replay-log", "MB",
                "the most that a worker keeps for replay (256, unless the job says)",
                &RunOptions::replay_log_mb, 0, UINT32_MAX);
@@ -180,6 +199,12 @@ class Parser {
         text_in(&RunOptions::ledger_cert));
     add("--ledger-key", "FILE", "for https URLs: this client's private key",
         text_in(&RunOptions::ledger_key));
+    add("--lasting-copy", "DIR|s3://BUCKET/KEY|none",
+        "where a copy of the commits outlasts the machines (beside a shared ledger)",
+        [](RunOptions& options, Text text) {
+          check_lasting_copy_option(text);
+          options.lasting_copy = text;
+        });
     add_flag("--json", "print the outcome as one JSON object on standard output",
              &RunOptions::json);
     add_flag("--check", "run it several ways on this host, and look for flaws in its callbacks",

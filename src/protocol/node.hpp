@@ -1,13 +1,17 @@
 #pragma once
 
 #include "protocol/coordinator.hpp"
+#include "protocol/lasting/lasting_client.hpp"
 #include "protocol/ledger_view.hpp"
+#include "protocol/node/holder_sign.hpp"
 #include "protocol/node/leader_election.hpp"
 #include "protocol/node/link_trackers.hpp"
 #include "protocol/node/output_replicas.hpp"
 #include "protocol/node/piece_list.hpp"
 #include "protocol/node/restorer.hpp"
 #include "protocol/node/saver.hpp"
+#include "protocol/node/set_aside_replicas.hpp"
+#include "protocol/node/speed_checks.hpp"
 #include "protocol/node/worker_watch.hpp"
 #include "protocol/relay.hpp"
 #include "protocol/segments/keeper.hpp"
@@ -37,6 +41,8 @@ class Node {
 
   // Asks for one commit as soon as possible, because the job is about to be stopped.
   void save_soon();
+  // This machine is to be taken away. It may go once the record says that it has left or may stop.
+  void on_notice();
 
   const Record& record() const { return ledger_.record(); }
 
@@ -49,6 +55,7 @@ class Node {
   void for_each_transfer(const std::function<void(Transfer&)>& visit);
   void measure_congestion();
   bool is_idle() const;
+  bool wants_commit() const;
   void begin_incarnation();
   void configure_workers();
   Heartbeat make_heartbeat() const;
@@ -59,11 +66,17 @@ class Node {
   Prober prober_{context_};
   Relay relay_{context_};
   LeaderElection election_;
+  HolderSign holder_sign_{context_, ledger_};
   ReplicaManager replica_manager_;
   PieceList pieces_{context_, replica_manager_};
+  SetAsideReplicas set_aside_{context_, replica_manager_.store()};
+  SpeedChecks speeds_{context_, ledger_, replica_manager_};
   Saver saver_;
   Restorer restorer_;
   OutputReplicas output_{context_, replica_manager_, [this] { send_heartbeat(); }};
+  LastingClient lasting_{context_, replica_manager_,
+                         [this](const auto& visit) { for_each_transfer(visit); },
+                         [this] { send_heartbeat(); }};
   std::optional<Keeper> keeper_;  // in a job that slides
   std::optional<Coordinator> coordinator_;
 
@@ -84,6 +97,11 @@ class Node {
   Checkpoint checkpoint_;
   OutageTracker outages_;
   std::optional<std::uint64_t> save_after_commits_;
+  struct Notice {
+    Time at;         // on the host's clock
+    Round finished;  // what this machine had finished by then, which a commit is to cover
+  };
+  std::optional<Notice> notice_;
   CongestionTracker congestion_;
   Time worked_at_{};  // when the workers last ran a callback or reported, or bulk data last came
   Heartbeat sent_;    // the last heartbeat

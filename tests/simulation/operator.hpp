@@ -29,12 +29,14 @@ class Operator : public Observer {
   void start_over();
   void give_word(Machine& machine);
   Time pause_counts_from() const;
+  bool leaves_it_to_the_job() const;
 
   World& world_;
   Faults& faults_;
   std::map<std::string, Time> deadlocked_at_;  // by machine
   std::optional<Time> paused_since_;
   std::optional<Time> started_over_;
+  bool went_back_to_copy_ = false;
   std::optional<Time> gave_word_;
 };
 

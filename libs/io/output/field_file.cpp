@@ -178,7 +178,12 @@ Bytes FieldFile::description() const {
 
 void FieldFile::check_for(const Provenance& provenance) {
   if (variables_.empty()) throw BadInput(fmt::format("the field {} has no variables", path()));
-  StagedOutput::check_for(provenance);
+  Provenance others = provenance;
+  if (const auto earlier = may_replace_input_ ? destination_.area().occupant() : std::nullopt;
+      earlier && earlier->holds) {
+    std::erase_if(others.inputs, earlier->holds);
+  }
+  StagedOutput::check_for(others);
 }
 
 std::unique_ptr<OutputWriter> FieldFile::open(const std::string& attempt) {

@@ -57,6 +57,7 @@ class FieldFile final : public StagedOutput<Output> {
   void set_records(Records records);
   void set_chunk_cells(std::int64_t max_cells);
   void keep_axes_whole();
+  void may_replace_input() { may_replace_input_ = true; }
   void add_dimension(const std::string& name, std::int64_t length);
   void add_variable(Variable variable);
   // Fills in its shape. Its values are made by `values_of`, if that is given, when they are needed.
@@ -90,6 +91,7 @@ class FieldFile final : public StagedOutput<Output> {
   std::vector<std::string> dimensions_;          // for each axis; empty for one that is left out
   std::map<std::string, std::int64_t> lengths_;  // of all dimensions, by name
   Records records_;
+  bool may_replace_input_ = false;
   Attributes attributes_;
   std::vector<Variable> variables_;
   std::vector<ArrayDescription> coordinates_;

@@ -37,6 +37,7 @@ class LibraryCall:
         periodic, blocks, ghost, windows: as for `Job.like`.
         options: run options.
         grid: the arguments of `Grid`, for an algorithm that chooses its own; see `_input.grid_like`.
+        broadcasts: false if that grid has other axes than the fields, which leaves `inputs` and `sources` empty.
 
     Attributes:
         inputs, sources: for each field, a bw::Field and a bw::CellSource on the job's grid.
@@ -101,14 +102,17 @@ def load_xarray() -> None:
 
 
 def _open_output(path: str | os.PathLike, name: str, coords: Mapping[Hashable, Any]) -> "xarray.DataArray":
-    """As an array of Dask, if that is installed, so that arithmetic on it loads nothing."""
     numbers = {str(key): one for key, one in coords.items() if one.dtype.kind in "fiu"}
     undecoded = dict.fromkeys([name, *numbers], False)
     packed = {key: False for key, one in numbers.items() if one.attrs.keys() & set(PACKING)}
     dataset = _read_back.open_dataset(_outputs.absolute(path), decode_times=undecoded, decode_timedelta=undecoded,
                                       mask_and_scale=packed or True)
     # The attribute `coordinates` cannot list a name that has a space.
-    array = dataset.set_coords([str(key) for key in coords if str(key) in dataset.data_vars])[name]
+    return as_dask(dataset.set_coords([str(key) for key in coords if str(key) in dataset.data_vars])[name])
+
+
+def as_dask(array: "xarray.DataArray") -> "xarray.DataArray":
+    """An output as an array of Dask, if that is installed, so that arithmetic on it loads nothing."""
     if not array.dims or not importlib.util.find_spec("dask"):
         return array
     from dask.array.core import normalize_chunks

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "protocol/node.hpp"
+#include "world/lasting.hpp"
 #include "world/ledger.hpp"
 #include "world/worker_process.hpp"
 #include "world/writer.hpp"
@@ -21,6 +22,7 @@ class NodeProcess final : public Process, private NodeHost {
   const Record& record() const { return node_->record(); }
   void kill();  // its workers too
   void save_soon();
+  void on_notice();
 
   bool has_ended() const { return ended_; }
   bool is_writing() const { return writer_.is_behind(); }
@@ -38,14 +40,18 @@ class NodeProcess final : public Process, private NodeHost {
 
  private:
   Time now() override;
+  Duration calendar_time() override;
   void note(Event event, const std::string& detail) override;
   std::uint64_t random() override;
   Store& store() override;
   std::span<const SaveMark> stored_marks() override { return stored_marks_; }
   Ledger& ledger() override { return ledger_; }
+  LastingPlace* lasting_place(RunId run) override;
+  OrphanedStores* orphaned_stores() override;
   void send(const Address& node, Lane lane, NodeMessage message) override;
   void send_probe(const Address& node, const Probe& probe) override;
   void set_idle(bool is_idle) override { is_idle_ = is_idle; }
+  std::uint64_t take_arrived_bytes() override;
   Congestion take_measured_congestion() override;
   void allow_for(Congestion /*congestion*/) override {}  // here a slow connection never breaks
   WorkerGroup start_workers(IncarnationId incarnation) override;
@@ -67,6 +73,7 @@ class NodeProcess final : public Process, private NodeHost {
 
   World& world_;
   LedgerClient ledger_;
+  LastingConnection lasting_{world_, *this};
   std::vector<SaveMark> stored_marks_;
   std::map<std::pair<Address, Lane>, Connection*> connections_;
   std::deque<WorkerProcess> workers_;
