@@ -29,7 +29,8 @@ This design comes from ab4366e7, whose journal/compute.md has its figures under 
 | Give the new store links to the old chunks | This is the quick way for Zarr in a folder. It needs the writer to adopt files that no block made, and was not built. |
 | **Write the old and the new part as one output, which replaces the old** | Chosen. It works for NetCDF too, and needs only that the writer allows this one input to be replaced. It costs a copy of the whole record. |
 
-A label that the output has already is refused, so a script that is run twice does not append twice.
+At first, a label that the output had already was always refused. The test that resumes each guide's script then showed that no script with an append could be resumed.
+Now the script compares the values, and skips the job if they are all there.
 
 ## Packing
 xarray lets a value that does not fit its integer wrap around, and writes one that equals `_FillValue` as if it were absent. Both would be quiet wrong answers, so both are refused.

@@ -317,10 +317,19 @@ def test_appending_keeps_the_chunks_and_the_packing_also_through_a_death(ocean, 
     assert (stored.u.encoding["dtype"], chunks_of(stored.u)["time"]) == ("i2", 7)
 
 
+@pytest.mark.parametrize("encoding", [None, PACKED, dict(dtype="f4")])
+def test_an_append_that_has_been_made_is_not_made_again(ocean, monkeypatch, encoding):
+    field = ocean.u.astype("f8") / 3
+    first = bw.compute(field, "out.nc", append_dim="time", encoding=encoding, **QUICK)
+    monkeypatch.setattr(bw.Job, "run", None)
+    xr.testing.assert_equal(bw.compute(field[50:], "out.nc", append_dim="time"), first)
+
+
 def test_what_does_not_continue_an_output_is_refused_and_leaves_it(ocean):
     bw.compute(ocean.u[:50], "out.zarr", **QUICK)
     later = ocean.u[50:]
     for other, message in [(ocean.u[49:], "has the time .* already"), (later[:, ::-1], "its lat, which lacks time"),
+                           (ocean.u[:9].copy(data=ocean.v[:9].data), "has the time .* already"),
                            (later[..., 1:], "has the sizes"), (ocean.v[50:], "only one of it"),
                            (later.assign_attrs(units="cm/s"), "has the units m/s")]:
         with pytest.raises(bw.BadInput, match=message):

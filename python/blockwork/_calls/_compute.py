@@ -11,6 +11,7 @@ from .._writing import _encoding
 from . import _appending
 from ._computation import Computation
 from ._compute_blocks import named_chunks
+from ._dataset_call import as_dask
 
 _CHUNK_KEYS = "chunks", "chunksizes"
 _COMPRESSION_KEYS = "zlib", "complevel", "shuffle"  # every output is compressed anyway
@@ -70,7 +71,9 @@ def compute(lazy: Any, output: str | os.PathLike | None = None, chunks: Mapping[
 def _compute_dataset(dataset: Any, output: Any, chunks: Any, append_dim: Hashable | None,
                      encoding: Mapping[Hashable, Any], options: Mapping[str, Any]) -> Any:
     if append_dim is not None and (earlier := _appending.earlier_output(output, dataset, append_dim)) is not None:
-        dataset = _appending.joined(earlier, dataset, append_dim, output)
+        if _appending.holds_already(earlier, dataset, append_dim, output):
+            return as_dask(earlier)
+        dataset = _appending.joined(earlier, dataset, append_dim)
         chunks = chunks or _appending.chunks_of(earlier)
         named = named_chunks(chunks, dict(dataset.sizes))
         packings = _appending.encoding_of(earlier) | _checked_encoding(encoding, dataset, {})
