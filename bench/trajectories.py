@@ -13,8 +13,8 @@ import netCDF4
 import numpy as np
 
 ROOT = Path(__file__).parents[1]
-PEER_PYTHON = os.environ.get("BENCH_TRACKS_PYTHON", sys.executable)  # it needs duckdb, netCDF4, pandas and pyarrow
-COPIES = int(os.environ.get("BENCH_TRACKS_COPIES", 40))
+PEER_PYTHON = Path(os.environ.get("BENCH_TRACKS_PYTHON", ROOT / "build/bench-peers/bin/python"))
+COPIES = int(os.environ.get("BENCH_TRACKS_COPIES", 20))
 
 EACH_TRACK = """
 select track as trajectory, count(*) as length, min(snapshot) as birth, max(snapshot) as death,
@@ -80,6 +80,9 @@ def run() -> None:
         Path(command[-1]).unlink(missing_ok=True)
         return float(run_job(command[1:])[0] if command[0] == BLOCKWORK else timed(command)[0])
 
+    if not PEER_PYTHON.exists():
+        timed([sys.executable, "-m", "venv", PEER_PYTHON.parents[1]])
+        timed([PEER_PYTHON, "-m", "pip", "install", "duckdb", "netCDF4", "pandas", "pyarrow"])
     for shape, copies in ((40, 90, 180), 1), ((40, 360, 720), COPIES):
         ocean = write_ocean(SCRATCH / "swirls.nc", shape)
         for catalog in SCRATCH / "swirls.parquet", SCRATCH / "swirls.csv":

@@ -5,12 +5,15 @@ January the data are missing, so every track that is alive then must be joined a
 """
 import os
 import runpy
+import subprocess
+import sys
 from collections import Counter
 
 import matplotlib.pyplot as plt
 import numpy as np
 import xarray as xr
 
+PAPER = os.path.join(os.path.dirname(__file__), "eddy_atlas", "paper.py")
 SPEED = 0.08  # m/s
 random = np.random.default_rng(1)
 day, lat, lon = np.ogrid[:59, 20:40:0.125, 140:170:0.125]
@@ -34,10 +37,11 @@ if not os.path.exists("ocean_02.nc"):  # a script that is resumed must find its 
                         "lat": ("lat", lat.ravel(), {"units": "degrees_north"}),
                         "lon": ("lon", lon.ravel(), {"units": "degrees_east"})}).astype("f4")
     ocean.u[19] = np.nan
-    for month, days in ocean.groupby("time.month"):
-        days.to_netcdf(f"ocean_{month:02}.nc")
+    ocean.sel(time="2021-01").to_netcdf("ocean_01.nc")
+    subprocess.run([sys.executable, PAPER, "--processes", "2"], check=True)  # the first draft, a month ago
+    ocean.sel(time="2021-02").to_netcdf("ocean_02.nc")
 
-paper = runpy.run_path(os.path.join(os.path.dirname(__file__), "eddy_atlas", "paper.py"))
+paper = runpy.run_path(PAPER)
 tracks, composites, frequency = paper["tracks"], paper["composites"], paper["frequency"].squeeze()
 lifetimes = paper["lifetimes"].values / np.timedelta64(1, "D")
 print(f"{len(lifetimes)} tracks, {len(paper['splits'])} split and {len(paper['merges'])} merge")

@@ -3,9 +3,9 @@ import pandas as pd
 import xarray as xr
 import blockwork as bw
 
-kept = dict(output="eddies.parquet", links="links.csv", gap=2, labels="labels.zarr", measure="sst")
-bw.census("ocean_01.nc", **kept)
-bw.census("ocean_*.nc", append=True, **kept)  # next month's files
+# Run this again when next month's files have come. The census then goes on where it stopped.
+bw.census("ocean_*.nc", output="eddies.parquet", append=True,
+          links="links.csv", gap=2, labels="labels.zarr", measure="sst")
 tracks = bw.tracks("eddies.parquet", "tracks.nc", links="links.csv", min_length=5).load().reset_coords()
 lifetimes, speeds = tracks.death - tracks.birth, tracks.mean_speed
 links = pd.read_csv("links.csv")

@@ -109,6 +109,14 @@ def test_no_bit_depends_on_the_layout_or_on_a_death(jobs, atlas):
         assert load(run(jobs, *words, layout)).equals(first)
 
 
+def test_bridges_across_many_windows(jobs):
+    """With so little memory, a window has fewer rows than a snapshot."""
+    census(jobs.folder, swirls((8, 1, 300, 600), size=0.7), ["nc"], "--min-cells 1 --sigma 0.4")
+    obs, each = expected(jobs.folder / "eddies.nc", jobs.folder / "links.nc")
+    assert obs.snapshot.value_counts().min() > 8192
+    check(run(jobs, "eddies.nc --links links.nc --processes 1 --memory 40M"), obs, each)
+
+
 @pytest.mark.parametrize("calendar, option", [("360_day", ""), ("noleap", "--calendar noleap"), ("standard", "")])
 def test_calendars(jobs, calendar, option):
     census(jobs.folder, swirls(SHAPE), FORMATS[:3], time=dict(units="days since 2004-02-24 12:00", calendar=calendar))

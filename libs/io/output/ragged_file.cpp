@@ -13,7 +13,6 @@ namespace {
 
 constexpr std::size_t piece_bytes = 4 << 20;
 constexpr std::int64_t max_chunk_rows = 1 << 14;
-constexpr std::int64_t tile_rows = 128;     // these stay in the cache for all of their columns
 constexpr std::size_t writing_threads = 2;  // one turns rows into columns while the other writes
 
 class RaggedWriter final : public DraftWriter {
@@ -90,6 +89,7 @@ class RaggedWriter final : public DraftWriter {
   }
 
   void write_chunk(const Unwritten& table) const {
+    constexpr std::int64_t tile_rows = 128;  // these stay in the cache for all of their columns
     const std::size_t width = table.columns.size();
     std::vector<Bytes> chunks;
     for (const Column& column : table.columns) {
@@ -162,13 +162,9 @@ class StagedRagged final : public StagedOutput<RaggedFile> {
     for (std::span rest(order); !rest.empty();) {
       const std::size_t count = std::min(rest.size(), 1 + piece_bytes / record_bytes);
       const Bytes records(count * record_bytes);
-      for (std::size_t first = 0; first < count; first += tile_rows) {
-        const std::size_t end = std::min<std::size_t>(first + tile_rows, count);
-        auto* out = reinterpret_cast<Word*>(records.data());
-        for (const std::span<const Word> word : words) {
-          for (std::size_t i = first; i < end; ++i) out[i * words.size()] = word[rest[i].second];
-          ++out;
-        }
+      auto* next = reinterpret_cast<Word*>(records.data());
+      for (const auto& [key, index] : rest.first(count)) {
+        for (const std::vector<Word>& word : words) *next++ = word[index];
       }
       emit(make_piece({}, {records}, Use::copy));
       rest = rest.subspan(count);
