@@ -20,6 +20,7 @@ import drill
 import eddies
 import grids
 import labelling
+import lasting
 import long_records
 import memory
 import objects
@@ -53,7 +54,8 @@ BENCHMARKS = {
     "late-death": reading.late_death, "output": output.tail, "slow-machine": slow_machine.compare,
     "census-files": census_speed.files, "census-death": census_speed.one_death,
     "census-deaths": census_speed.many_deaths,
-    "sliding": sliding.compare,
+    "sliding": sliding.compare, "slow-link": script("slow_link.py"),
+    "lasting": lasting.compare,
     "short-death": detection.short_death,
     "label": labelling.compare, "analyses": analyses.compare,
     "persistence": script("persistence.py", ROOT / "build/venv/bin/python"),

@@ -39,6 +39,7 @@ void LedgerView::learn(Record record, Notes notes) {
          "start, run `blockwork resume --from-start` here too"});
   }
   if (!record_.view) context_.host.store().dedicate(record.run);
+  if (!record_.view) joined_at_ = context_.host.now();
   if (!record_.view || record.view->coordinator.instance != record_.view->coordinator.instance)
     status_ = {};
   // A new epoch shows that its coordinator lives, and the status of that epoch comes only later.
@@ -46,6 +47,9 @@ void LedgerView::learn(Record record, Notes notes) {
     status_seen_at_.reset();
     status_stalled_for_ = {};
   }
+  // A job of which a holder has just given a sign is not deserted.
+  if (record_.view && record.holder_signs != record_.holder_signs)
+    first_written_at_ = Duration::min();
   if (write_ == Write::unsure) write_ = Write::idle;
   failed_swaps_ = 0;
   proposals_.clear();
@@ -136,6 +140,8 @@ void LedgerView::on_status(const Bytes& bytes, Time asked_at) {
       coordinator_status = from_bytes<CoordinatorStatus>(bytes);
       checkpoint_history_ = coordinator_status.checkpoints;
       silent_machines_ = coordinator_status.silent;
+      last_written_at_ = coordinator_status.written_at;
+      if (!first_written_at_) first_written_at_ = last_written_at_;
     }
   } catch (const Malformed&) {
     context_.host.note(Event::status_malformed, "the coordinator's status cannot be read");
@@ -147,6 +153,12 @@ void LedgerView::on_status(const Bytes& bytes, Time asked_at) {
   if (beats) status_ = std::move(coordinator_status);
   if ((beats && !status_.cannot_write) || !status_seen_at_) status_seen_at_ = context_.now;
   status_stalled_for_ = asked_at - *status_seen_at_;
+}
+
+std::optional<Time> LedgerView::deserted_since() const {
+  if (first_written_at_ != last_written_at_) return std::nullopt;
+  const Duration age = context_.host.calendar_time() - last_written_at_;
+  return age > context_.host.now() - joined_at_ ? std::optional(context_.now - age) : std::nullopt;
 }
 
 std::shared_ptr<LedgerView::Proposal> LedgerView::find_proposal(const Bytes& record) const {
@@ -169,7 +181,8 @@ void LedgerView::propose(Record next, Notes notes) {
   require_valid_successor(record_, next, context_.block_count(), context_.plan.slide.has_value());
   write_ = Write::in_flight;
   next.version = record_.version + 1;
-  if (next.counters.commits != record_.counters.commits || next.is_done())
+  if (next.counters.commits != record_.counters.commits || next.is_done() ||
+      next.lineage.number != record_.lineage.number)
     next.lineage.add_save(context_.self.instance.value);
   const std::shared_ptr<Proposal> proposal = remember_proposal(to_bytes(next), std::move(notes));
   context_.host.ledger().compare_and_swap(

@@ -18,6 +18,8 @@ struct Settings {
   Schedule schedule;               // for every merge; empty for auto
   std::uint32_t commit_every = 0;  // in rounds; 0 for auto
   Recovery recovery = Recovery::replay;
+  OnLoss on_loss =
+      OnLoss::wait;              // The launcher sets it from the options, whose default is to redo.
   bool has_second_plan = false;  // It is compared too, since both plans have one fingerprint.
 
   // The most memory that a worker spends on keeping envelopes for replay, and a node on keeping the
@@ -46,6 +48,9 @@ struct Settings {
   // The replicas of the main log keep this much of the output themselves. So either can write a
   // small output without the help of other machines.
   std::uint64_t whole_output_bytes = std::uint64_t{64} << 20;
+  bool has_lasting_place = false;
+  // An object of the lasting copy takes no more blobs once it has this size.
+  std::uint64_t lasting_object_bytes = std::uint64_t{16} << 20;
   // For a program's later job whose input is not re-readable, if only two machines survived the job
   // before. One that has died since must not stop the program, any more than if it had died then.
   bool may_be_last_survivor = false;

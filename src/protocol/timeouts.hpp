@@ -16,7 +16,7 @@ using Duration = std::chrono::nanoseconds;
 using Time = std::chrono::nanoseconds;          // on one process's steady clock
 using Seconds = std::chrono::duration<double>;  // for estimates
 
-// A job's Settings hold one of these. It has two settings; the functions derive durations from
+// A job's Settings hold one of these. It has a few settings; the functions derive durations from
 // them, and the static members do not depend on them. Where one duration must be shorter than
 // another, say so in are_ordered().
 struct Timeouts {
@@ -33,6 +33,10 @@ struct Timeouts {
   static constexpr Duration default_disk = 30s;
   Duration disk = default_disk;
   std::uint32_t machines = 1;  // in the job
+  // A machine is gone this long after SIGTERM. It is `--grace`.
+  static constexpr Duration default_grace = 20s;
+  static constexpr Duration max_grace = 24h;
+  Duration grace = default_grace;
 
   static constexpr Timeouts for_job(std::uint32_t machines, Duration failure = default_failure) {
     return {.failure = failure, .machines = machines};
@@ -138,8 +142,17 @@ struct Timeouts {
   // In a loop whose callbacks take this long, a worker keeps its blocks in step. Otherwise some
   // would run many rounds ahead, and a checkpoint would have to wait for the rest to catch up.
   static constexpr Duration slow_callback = 250ms;
-  // After SIGTERM a node asks for a commit, and stays this long to help with it.
-  static constexpr Duration grace_to_save = 20s;
+
+  // ---- Notices
+
+  // Notices to many machines do not come at one moment, so none is let go sooner than this. It
+  // would otherwise say that the job goes on, and be missing as a holder of the last commit.
+  constexpr Duration notices_gather() const { return std::min<Duration>(1s, grace / 4); }
+  // A machine that is still needed this long after its notice gives up its unsaved work. After the
+  // second its launcher ends it anyway, and after the third `blockwork slurm` waits no longer.
+  constexpr Duration grace_for_work() const { return grace * 3 / 4; }
+  constexpr Duration grace_for_node() const { return grace * 9 / 10; }
+  constexpr Duration grace_for_launcher() const { return grace * 19 / 20; }
 
   // ---- Jobs that slide
 
@@ -175,6 +188,30 @@ struct Timeouts {
   static constexpr Duration piece_list_timeout = 1s;
   // The writer asks a stripe's other holder for a piece that has not come in this time.
   static constexpr Duration slow_piece = 250ms;
+
+  // ---- The lasting copy
+
+  // A copy takes about three requests for each shard or log, and S3 allows 5,500 a second.
+  static constexpr Duration min_copy_interval(std::size_t parts) {
+    return std::max<Duration>(1s, 3ms * parts);
+  }
+  static constexpr Duration min_sweep_interval = 3s;
+  // A copy or a retrieval that has failed is tried again after this long at the soonest.
+  static constexpr Duration lasting_retry = 1s;
+  // A copy that has taken this long is reported. An upload is given up once no object has been
+  // written for the second time.
+  static constexpr Duration slow_copy = 20s;
+  constexpr Duration upload_stalled() const { return 2 * disk; }
+  // What the lasting place has not sent in this time, plus time for its bytes, counts as missing.
+  static constexpr Duration retrieval_stalled = 10s;
+
+  // ---- Blocks that have no live replica
+
+  // With `--on-loss redo`, a job waits for them until their holders have been silent for this long.
+  static constexpr Duration before_redo = 20s;
+  // A holder that cannot reach the coordinator says so in the record this often, unless another
+  // has.
+  static constexpr Duration holder_sign_interval = before_redo / 5;
 
   // ---- Disks
 
@@ -214,6 +251,12 @@ struct Timeouts {
   // An uneven load counts only once it has lasted this long, since first iterations are slowed by
   // page faults.
   static constexpr Duration imbalance_lasts = 2s;
+  // A machine times its link or its disk once that has been busy for this long without a break.
+  static constexpr Duration link_busy = 200ms;
+  static constexpr Duration disk_busy = 1s;
+  // One probe of either is given up after the first of these, and a trial after the second.
+  static constexpr Duration speed_probe = 2s;
+  static constexpr Duration speed_trial = 10s;
 
   // ---- Memory
 

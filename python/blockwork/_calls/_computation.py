@@ -51,6 +51,7 @@ class Computation:
         self._arrays = {name: dataset[name] for name in sorted(
             own, key=lambda name: (-dataset.variables[name].size, name in dataset.coords, str(name)))}
         self._fields = _fields_of(self._arrays)
+        self._fields.reader.files.is_read_once = True
         self._fields.reader.files.add(list(self._arrays.values()))
         # Dask's tasks come last, since each can take its chunk from a slab that has been read for another variable.
         self._order = sorted(self._arrays, key=lambda name: self._fields.reader.computes_whole_chunks(dataset[name]))
@@ -72,8 +73,6 @@ class Computation:
         self._derived = repr(list(self._arrays)), identity_of(self._frame.variables)
         if output is None:
             return self._gather()
-        if self._replaces_input:
-            self._call.job._rewritten.append(_outputs.absolute(output).rstrip("/"))
         return self._write(output) if self._arrays else self._write_frame(output)
 
     def _through_a_copy(self, output: Path) -> Any:
@@ -136,6 +135,8 @@ class Computation:
             np.zeros((), _sources.type_of(one)), one.shape)) for name, one in self._arrays.items()}
         output = DatasetOutput(path, self._call.job.grid, dict(dataset.sizes), divided, samples, self._frame.variables,
                                set(dataset.coords), dataset.attrs, self._blocks.chunks, self._encoding)
+        if self._replaces_input:
+            output.file.may_replace_input()
 
         def chunks_of(state: None, block: Block) -> Iterator[tuple]:
             return itertools.chain(*(output.chunks_of(name, *part) for name, part in self._evaluate(block).items()))

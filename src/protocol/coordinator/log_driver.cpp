@@ -13,6 +13,9 @@ namespace {
 constexpr std::size_t min_machines_for_a_spare = 16;
 // A job that slides is to go on through deaths that come faster than its output can be fetched.
 constexpr std::size_t min_sliding_machines_for_a_spare = 8;
+// Each stripe has pieces from all over the job, so the loss of any one costs all the work that has
+// no lasting copy. With this many machines there are too many stripes to trust each to two.
+constexpr std::size_t min_machines_for_a_spare_of_stripes = 64;
 
 std::set<MachineId> partitioned_from_peers(const LogDriver::Choice& choice) {
   std::set<MachineId> partitioned;
@@ -35,6 +38,15 @@ void choose_best(const LogDriver::Choice& choice, std::size_t wanted, const auto
     chosen.push_back(*best);
     candidates.erase(best);
   }
+}
+
+// Notices to all machines do not come at one moment. The role passes from each to the next, and
+// must in the end return to those that have the log.
+bool is_late_to_begin(const LogDriver::Choice& choice, LogId log, MachineId machine) {
+  const auto& commit = choice.cluster.record.commit;
+  return choice.replicas.peer(machine)->heartbeat->leaving && commit &&
+         commit->log(log).manifest != Hash() &&
+         std::ranges::count(commit->log(log).holders, machine) == 0;
 }
 
 // The successor of a replica that seems dead begins at once, while there is a holder to fetch from.
@@ -88,7 +100,8 @@ std::vector<MachineId> LogDriver::choose_for_main_log(const Choice& choice) cons
     return std::tuple(
         heartbeat.store_failing, only_holds && chosen.empty(),
         !std::ranges::binary_search(replicas.preferred(), machine), partitioned.contains(machine),
-        std::ranges::any_of(chosen, shares_host), only_holds, rank,
+        std::ranges::any_of(chosen, shares_host), only_holds,
+        is_late_to_begin(choice, log_, machine), rank,
         heartbeat.output.of(log_).rank.value_or(UINT32_MAX), !heartbeat.holds.contains(head),
         cluster.record.health.of(peer.node.name).quarantined, std::ranges::any_of(chosen, is_near),
         peer.node.instance == view.coordinator.instance, bool{has_blocks[machine.value]},
@@ -100,8 +113,8 @@ std::vector<MachineId> LogDriver::choose_for_main_log(const Choice& choice) cons
 }
 
 // The replicas of a stripe stay for the same reason, and are on different hosts too. The stripes
-// are spread evenly over the members, and the two replicas of each lie halfway around from each
-// other, so that they share no rack. Machines that have no other role are preferred.
+// are spread evenly over the members, and so are the replicas of each,
+// so that they share no rack. Machines that have no other role are preferred.
 std::vector<MachineId> LogDriver::choose_for_stripe(const Choice& choice) const {
   const ReplicaMap& replicas = choice.replicas;
   const Record& record = choice.cluster.record;
@@ -111,15 +124,18 @@ std::vector<MachineId> LogDriver::choose_for_stripe(const Choice& choice) const 
     const auto shares_host = [&](MachineId one) { return replicas.share_a_host(one, machine); };
     return std::array{replicas.peer(machine)->heartbeat->store_failing,
                       !std::ranges::binary_search(replicas.preferred(), machine),
-                      partitioned.contains(machine), std::ranges::any_of(chosen, shares_host)};
+                      partitioned.contains(machine), std::ranges::any_of(chosen, shares_host),
+                      is_late_to_begin(choice, log_, machine)};
   };
+  const std::size_t wanted =
+      choice.cluster.settings.machines >= min_machines_for_a_spare_of_stripes ? 3 : 2;
   // This spares a large job from weighing all machines for each stripe in each decision.
   for (const MachineId machine : replicas_) {
-    if (chosen.size() < 2 && replicas.peer(machine) != nullptr &&
+    if (chosen.size() < wanted && replicas.peer(machine) != nullptr &&
         std::ranges::count(flaws(machine), true) == 0)
       chosen.push_back(machine);
   }
-  if (chosen.size() == 2 && !needs_successor(choice, log_, chosen)) return chosen;
+  if (chosen.size() == wanted && !needs_successor(choice, log_, chosen)) return chosen;
   chosen.clear();
 
   const Hash head = record.commit ? record.commit->log(log_).manifest : Hash();
@@ -128,15 +144,15 @@ std::vector<MachineId> LogDriver::choose_for_stripe(const Choice& choice) const 
   const std::size_t first = 2 + count * (log_.value - 1) / std::max(striping.last(), log_).value;
   const auto drawbacks = [&](MachineId machine) {
     const PeerState& peer = *replicas.peer(machine);
-    const std::size_t ideal = first + chosen.size() * (count / 2);
+    const std::size_t ideal = first + chosen.size() * (count / wanted);
     return std::tuple(
         flaws(machine), rank_of(machine), peer.heartbeat->output.of(log_).rank.value_or(UINT32_MAX),
         !peer.heartbeat->holds.contains(head), record.health.of(peer.node.name).quarantined,
         choice.busy->count(machine), peer.node.instance == choice.view.coordinator.instance,
         (machine.value + count - ideal % count) % count);
   };
-  choose_best(choice, 2, drawbacks, chosen);
-  if (needs_successor(choice, log_, chosen)) choose_best(choice, 3, drawbacks, chosen);
+  choose_best(choice, wanted, drawbacks, chosen);
+  if (needs_successor(choice, log_, chosen)) choose_best(choice, wanted + 1, drawbacks, chosen);
   return chosen;
 }
 
@@ -152,12 +168,16 @@ void LogDriver::set_makers(Round through, std::vector<OutputAssignment::Maker> m
 void LogDriver::find_committed(const ClusterSnapshot& cluster) {
   holders_.clear();
   damaged_holders_.clear();
+  retrievers_.clear();
   is_missing_ = false;
   if (!cluster.record.commit) return;
   const Shard& committed = cluster.record.commit->log(log_);
   if (committed.manifest == Hash()) return;
   const std::vector<MachineId>& whole = cluster.replicas.holders(committed.manifest);
-  is_missing_ = whole.empty();
+  is_missing_ = !cluster.replicas.can_be_had(committed);
+  committed_head_ = committed.manifest;
+  if (whole.empty())
+    damaged_holders_ = retrievers_ = cluster.replicas.sources().retrievers(committed, replicas_);
   for (const MachineId machine : whole.empty() ? committed.holders : whole) {
     const PeerState* peer = cluster.replicas.peer(machine);
     if (peer == nullptr) continue;
@@ -165,11 +185,11 @@ void LogDriver::find_committed(const ClusterSnapshot& cluster) {
     if (whole.empty()) damaged_holders_.push_back(machine);
   }
   // A new replica that asked such a holder would lose a transfer's timeout, in each generation.
-  const auto seems_dead = [&](const auto& holder) {
-    return cluster.seems_dead(*cluster.replicas.peer(holder.first));
+  const auto is_poor = [&](const auto& holder) {
+    const PeerState& peer = *cluster.replicas.peer(holder.first);
+    return cluster.seems_dead(peer) || cluster.standings.has_slow_io(peer.node.name, cluster.now);
   };
-  if (!is_missing_ && !std::ranges::all_of(holders_, seems_dead))
-    std::erase_if(holders_, seems_dead);
+  if (!whole.empty() && !std::ranges::all_of(holders_, is_poor)) std::erase_if(holders_, is_poor);
 }
 
 // The replica that has come furthest is named first, so one that is slow or dead delays nothing.
@@ -208,6 +228,8 @@ std::optional<OutputAssignment> LogDriver::assignment_of(MachineId machine) cons
   if (!is_replica && std::ranges::count(damaged_holders_, machine) == 0) return std::nullopt;
   OutputAssignment assignment = is_replica ? assignment_ : OutputAssignment();
   assignment.rank = is_replica ? rank : UINT32_MAX;
+  if (std::ranges::count(retrievers_, machine) > 0)
+    assignment.committed_on.push_back(lasting_source(committed_head_));
   for (const auto& [holder, address] : holders_) {
     if (holder != machine) assignment.committed_on.push_back(address);
   }

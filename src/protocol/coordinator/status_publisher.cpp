@@ -61,6 +61,7 @@ void StatusPublisher::publish(const ClusterSnapshot& cluster, const Situation& s
 
   status_ = {.epoch = cluster.view.epoch,
              .sequence = status_.sequence + 1,
+             .written_at = host_.calendar_time(),
              .state = state,
              .round = total.slowest.value_or(status_.round),
              .progress = !total.recovering && total.slowest ? total.fraction : status_.progress,
@@ -69,16 +70,18 @@ void StatusPublisher::publish(const ClusterSnapshot& cluster, const Situation& s
                            : situation.checkpoints.checkpoint().stage != Checkpoint::Stage::never,
              .missing = situation.missing,
              .missing_logs = situation.missing_logs,
+             .redo_in = situation.redo_in,
              .silent = cluster.absences.silent,
-             .reached = cluster.detector.count_reached(cluster.view),
              .checkpoints = situation.checkpoints.policy().history(),
              .full_stores = situation.full_stores,
              .long_callbacks = describe(HealthMonitor::long_calls(cluster), cluster.plan),
              .no_room = std::move(no_room),
              .heard = cluster.detector.count_heard(),
              .cannot_write = situation.cannot_write,
+             .grace = cluster.settings.timeouts.grace,
              .awaits_second_store = situation.awaits_second_store,
-             .awaits_word = situation.awaits_word};
+             .awaits_word = situation.awaits_word,
+             .lasting_trouble = situation.lasting_trouble};
   if (situation.missing.empty()) status_.missing_logs.clear();
   if (state == JobState::running || state == JobState::recovering) {
     status_.waiting_for = standstill_.review(cluster, total, situation.demands);

@@ -15,11 +15,13 @@ class StatusPublisher {
   struct Situation {
     const BlockRanges& missing;
     std::vector<LogId> missing_logs{};
+    std::optional<Seconds> redo_in{};
     std::vector<MachineId> full_stores;
     const CheckpointDriver& checkpoints;
     bool cannot_write = false;
     bool awaits_second_store = false;
     bool awaits_word = false;
+    std::string lasting_trouble{};
     Standstill::Demands demands{};
     const Dealer* dealer = nullptr;
   };

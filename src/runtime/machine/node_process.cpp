@@ -42,6 +42,7 @@ class NodeProcess final : public NodeHost {
   NodeProcess(const JobSetup& job, const MachineSetup& machine, int event_socket, Fd listening)
       : event_socket_(event_socket),
         has_own_launcher_(machine.has_own_launcher),
+        grace_(job.settings.timeouts.grace),
         memory_(*machine.memory),
         self_{machine.name,
               machine.has_own_launcher ? job.instance : NodeInstanceId(random_number()),
@@ -51,6 +52,9 @@ class NodeProcess final : public NodeHost {
         stored_run_(storage::run_of_store(machine.store)),
         stored_marks_(storage::save_marks(machine.store)),
         ledger_(open_ledger(job.ledger, post())),
+        lasting_setup_(job.lasting),
+        orphaned_stores_(job.lasting.reads_orphaned_stores ? open_orphaned_stores(post())
+                                                           : nullptr),
         probes_(job.secret, self_.instance, bound_endpoint(listening.get()),
                 [this](const Probe& probe) {
                   asio::post(io_, [this, probe] { node_.on_probe(probe); });
@@ -81,16 +85,23 @@ class NodeProcess final : public NodeHost {
   }
 
   Time now() override { return Clock::now().time_since_epoch(); }
+  Duration calendar_time() override { return std::chrono::system_clock::now().time_since_epoch(); }
   std::uint64_t random() override { return random_number(); }
   Store& store() override { return *store_; }
   std::optional<RunId> stored_run() override { return stored_run_; }
   std::span<const SaveMark> stored_marks() override { return stored_marks_; }
   Ledger& ledger() override { return *ledger_; }
+  LastingPlace* lasting_place(RunId run) override {
+    if (!lasting_place_ && !lasting_setup_.place.empty())
+      lasting_place_ = open_lasting_place(lasting_setup_, run, post());
+    return lasting_place_.get();
+  }
+  OrphanedStores* orphaned_stores() override { return orphaned_stores_.get(); }
   void send_probe(const Address& node, const Probe& probe) override {
     probes_.send(tcp_endpoint(node.host, node.port), probe);
   }
   void set_idle(bool is_idle) override { probes_.set_idle(is_idle); }
-  bool take_arrival() override { return gauge_[0].take_arrival(); }
+  std::uint64_t take_arrived_bytes() override { return gauge_[0].take_arrived_bytes(); }
   Congestion take_measured_congestion() override { return gauge_[0].take_measured(); }
   void allow_for(Congestion congestion) override { gauge_[0].allow_for(congestion); }
   WorkerGroup start_workers(IncarnationId incarnation) override {
@@ -217,14 +228,20 @@ class NodeProcess final : public NodeHost {
   void handle_stop_request() {
     if (asked_to_stop == 0) return;
     if (!leave_at_) {
-      leave_at_ = Clock::now() + Timeouts::grace_to_save;
-      node_.save_soon();
+      leave_at_ = Clock::now() + grace_;
+      node_.on_notice();
     }
-    if (Clock::now() > *leave_at_) _exit(1);
+    const Record& record = node_.record();
+    const bool has_left = record.view && record.view->has_left(self_.instance);
+    if (Clock::now() > *leave_at_) _exit(has_left ? 0 : 1);
+    // A local machine has no launcher of its own to end it. It first passes the record on.
+    if (!has_own_launcher_ && (has_left || record.may_stop.contains(self_.instance)))
+      leave_at_ = std::min(*leave_at_, Clock::now() + Timeouts::status_interval);
   }
 
   int event_socket_;
   bool has_own_launcher_;
+  Duration grace_;
   const MachineMemory& memory_;
   std::uint64_t passed_on_ = 0;  // the version of the last record that the launcher was sent
   bool has_told_of_end_ = false;
@@ -241,6 +258,9 @@ class NodeProcess final : public NodeHost {
   std::optional<RunId> stored_run_;
   std::vector<SaveMark> stored_marks_;
   std::unique_ptr<Ledger> ledger_;
+  LastingSetup lasting_setup_;
+  std::unique_ptr<LastingPlace> lasting_place_;
+  std::unique_ptr<OrphanedStores> orphaned_stores_;
   ProbeSocket probes_;
   TcpTransport transport_;
   std::map<std::pair<Address, Lane>, std::unique_ptr<Connection>> connections_;
