@@ -16,11 +16,11 @@ import xarray as xr
 PAPER = os.path.join(os.path.dirname(__file__), "eddy_atlas", "paper.py")
 SPEED = 0.08  # m/s
 random = np.random.default_rng(1)
-day, lat, lon = np.ogrid[:59, 20:40:0.125, 140:170:0.125]
+day, lat, lon = np.ix_(np.arange(59.0), np.arange(20, 40, 0.125), np.arange(140, 170, 0.125))
 births, deaths = random.integers(0, 18, 22), random.integers(22, 59, 22)
 
 
-def vortex(place, km_to_the_east=0):
+def vortex(place: int, km_to_the_east: np.ndarray | float = 0) -> np.ndarray:
     north, east = 22.5 + 5 * (place // 6), 146 + 4.4 * (place % 6)
     km = 111.2 * (lon - east) * np.cos(np.radians(north)) + 86.4 * SPEED * day - km_to_the_east
     return np.exp(-(km / 60) ** 2) * np.exp(-(111.2 * (lat - north) / 60) ** 2)

@@ -42,6 +42,9 @@ Two changes were tried on the large Parquet, in four alternating runs, and neith
 
 Compression may still pay where runs cross a slow network. That was not measured.
 
+With links, 2.9 million eddies and 2.7 million links took 2.5 s and 275 MB, in one run. With `--memory 128M` they took 9.8 s and 71 MB, in 1,062 rounds for 36.
+Parts then have 4,096 rows, because the engine keeps room for three copies of each.
+
 ## The rule for bridges
 A first thought was to match the ends of tracks with the beginnings of others. But an eddy that splits from a live one also begins a track, and would continue an unrelated one that had vanished there.
 Ranking all links by gap and then by overlap excludes that, and is the census's own rule of mutual best overlap. It also needs no look ahead, so windows can go in the order of time.

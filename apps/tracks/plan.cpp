@@ -77,8 +77,9 @@ Plan::Plan(const Options& options, const bw::Resources& resources)
   const std::int64_t rows = catalog_.table().row_count();
   const std::int64_t workers =
       std::min(std::int64_t{resources.machines} * resources.workers, max_parts_per_window);
+  // A worker keeps room for three copies of its part. Together those get a quarter of the memory.
   // The rest is for the program, the cache of the input, pieces on their way, and the writer.
-  const std::uint64_t room_bytes = resources.memory_bytes / 4 / resources.workers;
+  const std::uint64_t room_bytes = resources.memory_bytes / 12 / resources.workers;
   while (part_rows_ > min_rows_to_save_memory && part_bytes() > room_bytes) part_rows_ /= 2;
   while (part_rows_ > min_part_rows && part_rows_ * workers > rows) part_rows_ /= 2;
   part_count_ = std::max<std::int64_t>((rows + part_rows_ - 1) / part_rows_, 1);

@@ -80,7 +80,8 @@ def atlas(tmp_path_factory):
 
 
 def run(jobs, catalog, *options):
-    outcome = jobs.start("tracks", catalog, "-o", jobs.folder / "tracks.nc", "--processes 2", *options).outcome()
+    layout = "" if "--processes" in str(options) else "--processes 2"
+    outcome = jobs.start("tracks", catalog, "-o", jobs.folder / "tracks.nc", layout, *options).outcome()
     assert ("--kill" in str(options)) <= outcome["recoveries"]
     return jobs.folder / "tracks.nc"
 
@@ -114,7 +115,7 @@ def test_bridges_across_many_windows(jobs):
     census(jobs.folder, swirls((8, 1, 300, 600), size=0.7), ["nc"], "--min-cells 1 --sigma 0.4")
     obs, each = expected(jobs.folder / "eddies.nc", jobs.folder / "links.nc")
     assert obs.snapshot.value_counts().min() > 8192
-    check(run(jobs, "eddies.nc --links links.nc --processes 1 --memory 40M"), obs, each)
+    check(run(jobs, "eddies.nc --links links.nc", "--processes 1 --memory 100M"), obs, each)
 
 
 @pytest.mark.parametrize("calendar, option", [("360_day", ""), ("noleap", "--calendar noleap"), ("standard", "")])
@@ -219,12 +220,12 @@ def test_a_catalog_larger_than_memory(jobs, death):
 def test_it_resumes_unasked(jobs, script, atlas, in_python):
     """The job cannot end by itself, since both of its machines freeze."""
     catalog, links = atlas / "eddies.parquet", atlas / "links.nc"
-    layout = "--machines 2 --processes 1 --commit every --freeze m1@5 --failure-timeout 60"
+    layout = "--machines 2 --processes 1 --commit every --freeze m0@5 --freeze m1@5"
     if in_python:
         path = script(f"import blockwork as bw\nbw.tracks('{catalog}', 'tracks.nc', links='{links}')")
-        job = jobs.start(path, layout, "--freeze m0@5", program=sys.executable)
+        job = jobs.start(path, layout, program=sys.executable)
     else:
-        job = jobs.start("tracks", catalog, "-o tracks.nc --links", links, layout, "--freeze m0@5")
+        job = jobs.start("tracks", catalog, "-o tracks.nc --links", links, layout)
     pid = job.wait_for(lambda status: status["machines"] and status["machines"][0]["pids"])["machines"][0]["pids"][0]
     wait_until(lambda: "(stopped)" in Path(f"/proc/{pid}/status").read_text(), "a frozen machine")
     job.kill()

@@ -1,7 +1,7 @@
 #!/bin/bash
 # Other programs open what `blockwork tracks` writes. Each is installed from PyPI in an environment of its own.
 # py-eddy-tracker pins a NumPy that needs Python 3.10, which OLD_PYTHON names. PET_PYTHON and CF_PYTHON name
-# interpreters that have the readers already.
+# interpreters that have the readers already. cfdm needs UDUNITS (Debian's libudunits2-0).
 set -eu
 here=$(cd "$(dirname "$0")" && pwd)
 blockwork=${BLOCKWORK:-$here/../../build/bin/blockwork}
