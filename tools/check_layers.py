@@ -8,7 +8,8 @@ import sys
 from pathlib import Path
 
 # Each may use only those before it.
-LAYERS = ["core", "layout", "protocol", "storage", "transport", "runtime", "job", "status", "launcher", "check", "api"]
+LAYERS = ["core", "layout", "protocol", "storage", "transport", "runtime", "job", "status", "launcher", "session",
+          "check", "api"]
 
 # libs/base/ is open to the engine and to the libraries, and uses neither.
 BASE = "base"

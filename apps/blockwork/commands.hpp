@@ -27,6 +27,7 @@ std::string default_job_name(const std::string& secret_file);  // in its ledger
 
 int node(const Words& words);
 int slurm(const Words& words);
+int pool(const Words& words);
 int secret(const Words& words);
 
 // For `OPTIONS -- PROGRAM ARGS`: parses the options, and returns the program and its arguments.

@@ -5,6 +5,7 @@
 
 #include "commands.hpp"
 #include "core/linux.hpp"
+#include "job/pool_dir.hpp"
 #include "job/program_dir.hpp"
 #include "launcher/gate.hpp"
 #include "launcher/sequence_dir.hpp"
@@ -16,7 +17,7 @@ namespace {
 
 // Of a program that runs several jobs, that of the latest.
 bw::JobDir latest_job_in(const std::string& path) {
-  return bw::JobDir(bw::jobs_in(bw::JobDir(path)).back());
+  return bw::JobDir(bw::jobs_in(bw::job_or_latest_of_pool(path)).back());
 }
 
 // The directory may have been moved away, and its name given to another job.

@@ -1,6 +1,7 @@
 #include <fmt/format.h>
 
 #include <blockwork/blockwork.hpp>
+#include <blockwork/detail/pool.hpp>
 #include <map>
 
 #include "census/census.hpp"
@@ -23,11 +24,18 @@ constexpr const char* usage = R"(Usage: blockwork COMMAND ...   (each has --help
   plan      how a merge would be scheduled, and its rivals, without running it
   node      run one machine's share of a job
   slurm     run a job on every node of a Slurm allocation
+  pool      start machines that wait for jobs, as from a notebook
   secret    make the secret that a job's nodes share
 )";
 
 int run_job(int argc, char** argv, int (*job)(bw::RunOptions)) {
   bw::RunOptions options = bw::RunOptions::parse(argc, argv);
+  const auto asks_for_help = [](const std::string& word) {
+    return word == "--help" || word == "-h";
+  };
+  // This spares the client the inspection of the input.
+  if (bw::detail::is_for_pool(options) && std::ranges::none_of(options.arguments, asks_for_help))
+    return bw::detail::relay_to_pool(options);
   options.arguments.erase(options.arguments.begin());  // the command's name
   return job(std::move(options));
 }
@@ -44,6 +52,7 @@ int dispatch(int argc, char** argv) {
       {"plan", command::plan},
       {"node", command::node},
       {"slurm", command::slurm},
+      {"pool", command::pool},
       {"secret", command::secret},
   };
   if (argc < 2) {

@@ -311,13 +311,8 @@ class Allocation {
     const fs::path stores =
         request_.store.empty() ? dir_.path() / "stores" : fs::path(request_.store);
     const int processes = request_.processes > 0 ? request_.processes : step.node.cores;
-    Words words = bw::split(
-        fmt::format("srun --no-kill --kill-on-bad-exit=0 --nodes=1 --ntasks=1 --ntasks-per-node=1 "
-                    "--whole --cpu-bind=none --mpi=none --export=ALL --input=none --nodelist={}",
-                    step.node.name),
-        ' ');
-    // This command may itself be a step, as in a shell of `srun --pty`, which has the cores.
-    if (std::getenv("SLURM_STEP_ID") != nullptr) words.emplace_back("--overlap");
+    Words words = srun_on(step.node);
+    words.emplace_back("--input=none");
     words.insert(words.end(),
                  {self_, "node", "--name", step.machine, "--listen", step.node.address,
                   "--machines", std::to_string(steps_.size()), "--processes",

@@ -70,4 +70,15 @@ std::vector<SlurmNode> slurm_nodes() {
   return nodes;
 }
 
+std::vector<std::string> srun_on(const SlurmNode& node) {
+  std::vector<std::string> words = bw::split(
+      "srun --no-kill --kill-on-bad-exit=0 --nodes=1 --ntasks=1 --ntasks-per-node=1 --whole "
+      "--cpu-bind=none --mpi=none --export=ALL --nodelist=" +
+          node.name,
+      ' ');
+  // This command may itself be a step, as in a shell of `srun --pty`, which has the cores.
+  if (std::getenv("SLURM_STEP_ID") != nullptr) words.emplace_back("--overlap");
+  return words;
+}
+
 }  // namespace command

@@ -30,4 +30,7 @@ struct SlurmRun {
 };
 std::vector<SlurmNode> slurm_nodes();
 
+// The start of a command that runs a program on that node, as a step of its own.
+std::vector<std::string> srun_on(const SlurmNode& node);
+
 }  // namespace command

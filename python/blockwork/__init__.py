@@ -14,6 +14,7 @@ from ._plans._job import Job
 from ._calls._label import label
 from ._reading._model_grids import CurvilinearGrid, ModelGrid, faces_to_cells
 from ._launching._options import arguments
+from ._launching._pool import Pool, connect
 from ._writing._outputs import Table
 from ._calls._overlap import map_overlap
 from ._calls._particles import advect
@@ -25,6 +26,7 @@ __all__ = [
     "Answer", "BadInput", "Block", "Grid", "Job", "JobFailed", "Links", "Merged", "PlanContext", "Outbox",
     "RoutedOutbox", "Result", "Table", "Windows", "arguments", "census",
     "CurvilinearGrid", "ModelGrid", "faces_to_cells",
+    "Pool", "connect",
     "Dataset", "Variable", "open",
     "advect", "histogram", "label", "map_overlap", "persistence", "quantile", "reduce", "top",
 ]

@@ -88,6 +88,15 @@ void bind_links(nb::module_& module) {
                return ids;
              });
            })
+      .def("_targets",
+           [](const bw::Links& links) {
+             std::vector<Numbers> targets(links.block_count());
+             for (bw::BlockId block; block.value < links.block_count(); block = block + 1) {
+               for (const bw::BlockId to : links.targets(block))
+                 targets[block.value].push_back(to.value);
+             }
+             return targets;
+           })
       .def("_table",
            [](const bw::Links& links) {  // for a fingerprint
              std::vector<std::vector<bw::BlockId>> targets;

@@ -157,6 +157,8 @@ class Parser {
         });
     add("--dir", "DIR", "the job's ledger, stores and logs (a new one, printed)",
         text_in(&RunOptions::dir));
+    add("--pool", "DIR", "run it on the machines of `blockwork pool --dir DIR` (on this host)",
+        text_in(&RunOptions::pool));
     add("--share-with", "GROUP", "let that group read the job's status and logs (nobody may)",
         text_in(&RunOptions::share_with));
     add("--schedule", "auto|K,K,...", "merge group sizes (auto)", set_schedule);

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <blockwork/detail/earlier_outputs.hpp>
+#include <blockwork/detail/pool.hpp>
 #include <blockwork/detail/publisher_role.hpp>
 #include <filesystem>
 #include <map>
@@ -93,9 +94,10 @@ Result run_in_turn(const detail::Plan& plan, const RunOptions& options, const Fi
   const auto run = [&](const detail::ShareResult& share) {
     const auto finish_and_share = [&](Result& ours) {
       has_finished_here = true;
-      // Slurm's command relays what one machine has printed in one call, so each must print it all.
+      // Slurm's command and a pool relay what one machine has printed, so each must print it all.
+      const Handover handover = Handover::from_environment();
       std::optional<PrintedText> printed;
-      if (finish && Handover::from_environment().node->is_slurms) printed.emplace();
+      if (finish && (handover.node->is_slurms || handover.pool)) printed.emplace();
       if (finish) finish(ours);
       SharedResult shared{ours, {}, printed ? printed->take() : ""};
       for (const auto& one : plan.outputs) shared.output_summaries.push_back(one->summary());
@@ -115,6 +117,27 @@ Result run_in_turn(const detail::Plan& plan, const RunOptions& options, const Fi
   if (!has_finished_here) std::fwrite(shared.printed.data(), 1, shared.printed.size(), stdout);
   write_output(shared.result, nullptr, options);
   return std::move(shared.result);
+}
+
+// A compiled job cannot be sent, so the pool runs the whole program again, and this process ends as
+// that does. A machine may join at any time and run it anew, which only a closed job allows.
+void leave_to_pool_if_asked(const detail::Plan& plan, const RunOptions& options) {
+  static std::atomic<bool> has_launched = false;
+  const bool is_first = !has_launched.exchange(true);
+  const bool is_client = detail::is_for_pool(options);
+  if (!plan.is_closed && (is_client || Handover::from_environment().pool)) {
+    throw BadInput(
+        "this job runs code that its fingerprint may not cover, and a pool's machines do not see "
+        "what was set in this process. If it takes nothing from elsewhere, say so with "
+        "job.self_contained(), or self_contained=True in a call of the library");
+  }
+  if (!is_client) return;
+  if (!is_first || options.command.empty()) {
+    throw BadInput(
+        "a pool runs a compiled program as a whole, so give --pool on its command line, and pass "
+        "the options from RunOptions::parse to all of its jobs");
+  }
+  std::exit(detail::relay_to_pool(options));
 }
 
 }  // namespace
@@ -154,6 +177,7 @@ Result detail::launch(const Plan& plan, const RunOptions& options, const Finish&
   occupy_standard_files();
   options.warn_of_misspellings();
   if (options.command.empty()) StopSignals::forget();  // a notebook's next cell is a new request
+  leave_to_pool_if_asked(plan, options);
   std::optional<Result> result;
   try {
     if (const Launch& second = launch_of_second_plan()) {

@@ -21,21 +21,27 @@ void leave_word(const NodeOptions& node, std::string_view reason) {
     if (Clock::now() >= deadline) return;
     std::this_thread::sleep_for(100ms + 1ms * node.machines);
   }
-  ledger.amend([&](Record& record) {
-    if (record.outcome || record.health.machines.size() >= max_machines_named) return false;
-    record.health.add({Incident::Kind::not_started, node.name, std::nullopt, std::string(reason)});
-    return true;
-  });
+  note_absence(ledger, node.name, reason);
 }
 
 }  // namespace
+
+void note_absence(LedgerClient& ledger, const std::string& machine, std::string_view reason) {
+  ledger.amend([&](Record& record) {
+    if (record.outcome || record.health.machines.size() >= max_machines_named) return false;
+    record.health.add({Incident::Kind::not_started, machine, std::nullopt, std::string(reason)});
+    return true;
+  });
+}
 
 void note_job_identified() { is_job_identified = true; }
 
 void detail::report_failed_start(std::string_view reason) noexcept {
   if (std::exchange(is_job_identified, true)) return;
   try {
-    if (const auto node = Handover::from_environment().node) leave_word(*node, reason);
+    // On a pool the usual cause is a mistake that all machines refuse, and the client is waiting.
+    const Handover handover = Handover::from_environment();
+    if (handover.node && !handover.pool) leave_word(*handover.node, reason);
   } catch (
       const std::exception&) {  // NOLINT(bugprone-empty-catch): the first error is what matters
   }

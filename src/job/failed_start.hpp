@@ -7,9 +7,14 @@
 
 #include <blockwork/detail/plan.hpp>
 
+#include "job/ledger_client.hpp"
+
 namespace bw {
 
 // From now on this process knows its job, and detail::report_failed_start() does nothing.
 void note_job_identified();
+
+// So that the job does not wait for a machine that will not come. Throws JobFailed.
+void note_absence(LedgerClient& ledger, const std::string& machine, std::string_view reason);
 
 }  // namespace bw

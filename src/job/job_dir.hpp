@@ -98,6 +98,13 @@ struct JobPlace {
   std::vector<std::string> others_from_start;  // the program's other jobs, which are to do so too
 };
 
+// Where a pool runs a program; see pool_dir.hpp.
+struct PoolPlace {
+  std::string dir;
+  int job = 0;
+  int machines_on_host = 1;
+};
+
 inline constexpr const char* handover_variable = "BLOCKWORK_HANDOVER";
 
 // What `blockwork resume` and `blockwork node` pass, in the environment, to the job's program when
@@ -111,7 +118,8 @@ struct Handover {
   int process = 0;
 
   std::optional<NodeOptions> node;
-  bool takes_turns = false;               // with other machines; see job_sequence.hpp
+  bool takes_turns = false;  // with other machines; see job_sequence.hpp
+  std::optional<PoolPlace> pool;
   bool may_be_followed = false;           // see JobPlace
   std::optional<NodeOptions> first_node;  // these two are for the JobFile
   int start = 0;
@@ -121,6 +129,8 @@ struct Handover {
 
   std::optional<Program> program;  // these two are for a command
   std::optional<JobPlace> place;
+
+  int machines_on_host() const { return pool ? pool->machines_on_host : 1; }  // with `node`
 
   static Handover from_environment();
   void put_in_environment() const;

@@ -5,6 +5,7 @@
 #include <mutex>
 #include <thread>
 
+#include "job/pool_dir.hpp"
 #include "job/program_dir.hpp"
 #include "launcher/joining.hpp"
 #include "protocol/timeouts.hpp"
@@ -56,10 +57,11 @@ Resources resources_of_cluster(storage::Registers& registers, const NodeOptions&
 }  // namespace
 
 Resources own_resources(const RunOptions& options, const std::optional<NodeOptions>& node) {
-  const int on_this_host = node ? 1 : std::max(options.machines, 1);
+  const int on_this_host =
+      node ? Handover::from_environment().machines_on_host() : std::max(options.machines, 1);
   const int asked = node && node->processes > 0 ? node->processes : options.processes;
   const int workers = asked > 0 ? asked : std::max(1, usable_cores() / on_this_host);
-  const bool over_network = node && node->machines > 1;
+  const bool over_network = node && node->machines > on_this_host;
   return {.machines = node ? node->machines : on_this_host,
           .workers = workers,
           .memory_bytes = options.memory_bytes.value_or(memory_bytes() / 4 * 3 / on_this_host),
@@ -98,6 +100,11 @@ std::map<std::string, Resources> resources_given_out() {
 Resources RunOptions::resources() const {
   const std::lock_guard lock(given_out_mutex);
   const Handover handover = Handover::from_environment();
+  if (!pool.empty() && !check && !handover.node) {
+    Resources theirs = PoolDir(pool).resources();
+    theirs.memory_bytes = memory_bytes.value_or(theirs.memory_bytes);
+    return theirs;
+  }
   const std::string request = request_of(*this, handover);
   if (handover.node && given_out.contains(request)) return given_out.at(request);
   std::optional<Resources> answer = recorded_resources(*this, handover);

@@ -23,7 +23,6 @@ std::string name_of_serial(Hash identity) {
 }
 
 constexpr std::string_view written_prefix = "wrote-";
-constexpr std::string_view publisher_prefix = "publisher-";
 
 // Nothing if the file is absent.
 std::optional<std::string> name_of_written(const std::string& path) {
@@ -70,20 +69,6 @@ void SequenceDir::fail_if_dropped() const {
   const fs::path next = folder_of_start(start_ + 1);
   if (is_there(next) && is_there(next / "begun"))
     throw JobFailed(std::string(LeaderGuard::start_is_dropped));
-}
-
-std::vector<std::string> SequenceDir::dropped_jobs() const {
-  std::set<std::string> jobs;
-  for (int start = 0; start < start_; ++start) {
-    std::error_code absent;
-    for (const auto& entry : fs::directory_iterator(through_held(folder_of_start(start)), absent)) {
-      std::string name = entry.path().filename();
-      if (!name.starts_with(publisher_prefix)) continue;
-      name.erase(0, publisher_prefix.size());
-      jobs.insert(name.substr(0, name.find('-')));
-    }
-  }
-  return {jobs.begin(), jobs.end()};
 }
 
 void SequenceDir::note_request(const std::string& note) const {
@@ -253,17 +238,6 @@ void SequenceDir::forget_leaders(int job) const {
   clear(job, Fate::ended);
   clear(job, Fate::failed);
   fs::remove_all(through_held(folder_of(job) / "leader"));
-}
-
-PublisherNote::PublisherNote(const SequenceDir& dir, const std::string& job)
-    : file_(dir.folder_of_start(dir.start()) /
-            fmt::format("{}{}-{:016x}", publisher_prefix, job, random_number())) {
-  storage::try_replace_file(file_, "", Durable::no);
-}
-
-PublisherNote::~PublisherNote() {
-  std::error_code ignored;
-  fs::remove(through_held(file_), ignored);
 }
 
 // The store may have been given to another program since, whose starts are not ours to count.

@@ -4,8 +4,7 @@
 // job_sequence.hpp. The first job has the directory itself, and the later ones job-2/ and so on.
 // Those hold ledgers and logs. All else is in the one folder job-sequence/, where start-0/ is for
 // the program's first start, and each --from-start makes the next. That counts once it has the file
-// `begun`. It has a file publisher-JOB-RANDOM for each launcher that may be publishing (see
-// PublisherNote). And in it, each job has a folder that is named by its number, and comes to hold:
+// `begun`. In it, each job has a folder that is named by its number, and comes to hold:
 //
 //   serial-HASH  how many jobs the program had made, with this one, which has that identity
 //   result.draft-EPOCH   saved by the machine that was given the result of that epoch
@@ -49,8 +48,6 @@ class SequenceDir {
   bool has_begun() const;
   void begin_start() const;
   void fail_if_dropped() const;  // throws JobFailed if a later start has begun
-  // The OutputContext::job of each PublisherNote that is left of an earlier start.
-  std::vector<std::string> dropped_jobs() const;
   // For Slurm's command, which must know its own request again when it is requeued.
   void note_request(const std::string& note) const;
   std::string note_of_request() const;
@@ -109,27 +106,12 @@ class SequenceDir {
   void forget_leaders(int job) const;  // for a resume, while no machine runs
 
  private:
-  friend class PublisherNote;
-
   fs::path folder_of_start(int start) const;
   fs::path folder_of(int job) const { return folder_of_start(start_) / std::to_string(job); }
   fs::path file_of(int job, Fate fate) const;
 
   fs::path path_;
   int start_ = 0;
-};
-
-// A later job has another ledger and other staging areas in each start, so its publisher's role
-// fences no writer of a dropped one. Instead a writer makes this note and its attempt, and then
-// calls fail_if_dropped(). If that passes, any later start finds the note, and fences the attempt.
-class PublisherNote {
- public:
-  PublisherNote(const SequenceDir& dir, const std::string& job);  // as far as it can
-  PublisherNote(const PublisherNote&) = delete;
-  ~PublisherNote();
-
- private:
-  fs::path file_;
 };
 
 // Removes what a machine's store has of the program's later jobs from before `start`.

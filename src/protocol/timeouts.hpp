@@ -271,6 +271,8 @@ struct Timeouts {
   static constexpr Duration pass_on_publication = 250ms;
   // How often each of this many launchers asks whether the holder has finished.
   static constexpr Duration role_poll(int machines) { return 20ms + machines * 2ms; }
+  // How often a machine of a pool looks for a job that was submitted on another host.
+  static constexpr Duration pool_poll = 50ms;
   // An older result of bw::share_work may be from before the files were changed, and is not used.
   static constexpr Duration shared_work_max_age = 60s;
   // How long `blockwork slurm` lets waiting machines take to exit, before Slurm is told to end

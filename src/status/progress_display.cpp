@@ -61,6 +61,7 @@ ProgressDisplay::ProgressDisplay(const detail::Plan& plan, const JobDir& dir)
     : plan_(plan), dir_(dir), style_(style_for(plan)) {}
 
 ProgressDisplay::Style ProgressDisplay::style_for(const detail::Plan& plan) {
+  if (Handover::from_environment().pool) return Style::none;
   if (plan.on_progress) return Style::hook;
   // Set only by bw.census, which reads the command's progress to show it in a notebook. It is off
   // because people cannot read it. It has no gain to measure, and no journal entry.
@@ -79,6 +80,7 @@ void ProgressDisplay::announce(std::string_view line) {
 
 void ProgressDisplay::show(const Status& status, const Completion& completion,
                            const detail::InputCounters& input) {
+  if (style_ == Style::none) return;
   if (health_news_.is_awaiting_retry(status, Clock::now())) return;
   if (status.state != JobState::failed) announce_changes(status);
   advance(status, completion);
@@ -128,7 +130,7 @@ void ProgressDisplay::announce_pause(const Status& status) {
   announce(fmt::format("paused: no live copy of blocks {}, which were held by {}",
                        describe(status.missing), fmt::join(status.missing_holders, ", ")));
   for (const BlockRange& range : status.missing | std::views::take(max_places)) {
-    if (range.end.value > plan_.decomposition.block_count()) continue;
+    if (plan_.steps.empty() || range.end.value > plan_.decomposition.block_count()) continue;
     announce(fmt::format("  blocks {} lie in cells {} of the grid", describe({range}),
                          where(plan_.decomposition, range)));
   }
@@ -146,6 +148,7 @@ void ProgressDisplay::advance(const Status& status, const Completion& completion
 
 std::string ProgressDisplay::details(const Status& status, const Completion& completion,
                                      const detail::InputCounters& input) const {
+  if (plan_.steps.empty()) return summary(status);  // A pool's client knows only the ledger.
   const bool is_running = status.state == JobState::running;
   std::string text = is_running ? "" : summary(status);
   if (is_running)

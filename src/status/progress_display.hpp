@@ -29,6 +29,7 @@ class ProgressDisplay {
   void draw_bar(const std::string& text);
 
   enum class Style : std::uint8_t {
+    none,  // on a pool, whose client shows the job
     lines,
     bar,
     hook,  // Plan::on_progress

@@ -1,4 +1,4 @@
-file(GLOB sources CONFIGURE_DEPENDS *.cpp world/*.cpp jobs/*.cpp checkers/*.cpp publishing/*.cpp)
+file(GLOB sources CONFIGURE_DEPENDS *.cpp world/*.cpp jobs/*.cpp checkers/*.cpp publishing/*.cpp session/*.cpp)
 list(FILTER sources EXCLUDE REGEX "/main\\.cpp$")
 add_library(simulator OBJECT ${sources})
 target_include_directories(simulator PUBLIC ${CMAKE_CURRENT_SOURCE_DIR})
@@ -26,6 +26,7 @@ set(first_seed_with_stripes_and_everything 65937500000)
 set(first_seed_with_launches 90000000000)
 set(first_seed_with_launches_and_everything 95750000000)
 set(first_seed_with_sliding_and_output 75000000000)
+set(first_seed_of_sessions 900000000000)
 set(first_seed_of_publishing 100000000000)
 set(first_seed_with_everything 5750000000)
 set(first_seed_with_timeouts 125000000)
@@ -93,9 +94,11 @@ add_test(NAME Simulation.SeedsWithLaunches
          COMMAND simulate --processes 8 --first ${first_seed_with_launches} ${timeouts_campaign})
 add_test(NAME Simulation.SeedsWithLaunchesAndEverything
          COMMAND simulate --processes 8 --first ${first_seed_with_launches_and_everything} ${partial_campaign})
+add_test(NAME Simulation.SeedsOfSessions
+         COMMAND simulate --processes 8 --first ${first_seed_of_sessions} ${windows_campaign})
 add_test(NAME Simulation.SeedsOfPublishing
          COMMAND simulate --processes 8 --first ${first_seed_of_publishing} ${publishing_campaign})
-set_tests_properties(Simulation.Seeds Simulation.SeedsOfPublishing
+set_tests_properties(Simulation.Seeds Simulation.SeedsOfPublishing Simulation.SeedsOfSessions
                      Simulation.SeedsWithWindows Simulation.SeedsWithABadMachine
                      Simulation.SeedsWithOutput Simulation.SeedsWithSpilling
                      Simulation.SeedsWithEverything Simulation.SeedsWithTimeouts

@@ -8,6 +8,7 @@
 
 #include "base/require.hpp"
 #include "publishing/launcher.hpp"
+#include "session/stage.hpp"
 
 namespace bw::sim {
 namespace {
@@ -68,6 +69,7 @@ void add(CampaignResult& total, const Batch& batch) {
 }  // namespace
 
 RunResult run_seed(std::uint64_t seed, bool tracing) {
+  if (seed >= first_seed_of_sessions) return sessions::run_pool(seed, tracing);
   if (seed >= first_seed_of_publishing) return publishing::World(seed, tracing).run();
   return Run(draw_scenario(seed), tracing).finish();
 }

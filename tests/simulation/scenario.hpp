@@ -39,6 +39,8 @@ inline constexpr std::uint64_t first_seed_with_sliding = 70'000'000'000;
 inline constexpr std::uint64_t first_seed_with_launches = 90'000'000'000;
 // From this seed on, a run is one of publishing/world.hpp instead.
 inline constexpr std::uint64_t first_seed_of_publishing = 100'000'000'000;
+// And from this one on, it is one of session/.
+inline constexpr std::uint64_t first_seed_of_sessions = 900'000'000'000;
 
 Scenario draw_scenario(std::uint64_t seed);
 

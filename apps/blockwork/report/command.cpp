@@ -2,6 +2,7 @@
 
 #include "blockwork/commands.hpp"
 #include "history.hpp"
+#include "job/pool_dir.hpp"
 
 namespace command {
 namespace {
@@ -49,6 +50,7 @@ int report(const Words& words) {
   app.add_option("-o,--output", page_file, "FILE.html, which needs no network");
   app.add_option("--trace", trace_file, "FILE.json, for Perfetto");
   parse(app, words);
+  dirs.front() = bw::job_or_latest_of_pool(dirs.front()).path();
   if (page_file.empty() && trace_file.empty()) throw bw::BadInput("name a page with -o FILE.html");
 
   const std::optional<bw::WholeFile> html = file_at(page_file);

@@ -18,7 +18,7 @@ import numpy as np
 
 from .. import _engine
 from .._fingerprint import _identity
-from .._launching import _node, _notebook, _options
+from .._launching import _node, _notebook, _options, _pool
 from .._reading import _urls
 from .._writing import _provenance, _read_back
 from . import _census_input
@@ -39,6 +39,7 @@ def _command() -> str:
 
 # `ignore_dates` is off because dates show a missing or misplaced file; see JoinOptions in io/series.hpp and
 # journal/joining-files.md.
+@_pool.travels
 def census(files: "str | os.PathLike | Iterable[str | os.PathLike] | xarray.Dataset" = (), *,
            u: str | None = None, v: str | None = None, blocks: Sequence[int] | None = None,
            output: str | os.PathLike | None = None, ignore_dates: bool = False, rereadable: Any = None,

@@ -12,6 +12,8 @@ from typing import Any, NamedTuple, TypeVar
 
 import numpy as np
 
+from .._launching._pool import travels
+from .._launching._recipes import in_history
 from .._reading._datasets import Dataset, Variable
 from ._digest import Lookup, cells_of, labels_of, without_remarks
 from .._errors import BadInput
@@ -87,8 +89,8 @@ def _describing(step: Callable) -> Callable:
 def describes_its_steps(job_class: Class) -> Class:
     for part in job_class.__mro__[:-1]:
         for name, member in list(vars(part).items()):
-            if inspect.isfunction(member) and not name.startswith("_") and name not in NOT_STEPS:
-                setattr(part, name, _describing(member))
+            if inspect.isfunction(member) and not name.startswith("_") and name != "run":
+                setattr(part, name, in_history(member if name in NOT_STEPS else _describing(member)))
     return job_class
 
 
@@ -113,7 +115,7 @@ def library_call(function: Function) -> Function:
     added = [one for one in inspect.signature(call, follow_wrapped=False).parameters.values()
              if one.kind is one.KEYWORD_ONLY]
     setattr(call, "__signature__", signature.replace(parameters=[*named, *added, options]))
-    return call  # type: ignore[return-value]
+    return travels(call)  # type: ignore[return-value]
 
 
 def present_call() -> PresentCall:

@@ -25,6 +25,9 @@ _CHECKSUM_PART_BYTES = 16 << 20
 # is not watched. It counts by its name, its size and its time, which stands for the object's version.
 downloads: set[str] = set()
 
+# On a pool, the time at which the client began. It was the client that opened the files.
+start_of_client: float | None = None
+
 
 def _code_files() -> Iterator[Path]:
     """The script, what it has imported from beside it or from its own package, and all of this package."""
@@ -53,6 +56,8 @@ def seed_of_hash(named_by_callbacks: Iterable[Any]) -> int | None:
 
 
 def age_of_process_seconds() -> float:
+    if start_of_client is not None:
+        return time.time() - start_of_client
     with open("/proc/self/stat", "rb") as stat:
         start_ticks = int(stat.read().rpartition(b")")[2].split()[19])
     return time.clock_gettime(time.CLOCK_BOOTTIME) - start_ticks / os.sysconf("SC_CLK_TCK")

@@ -12,6 +12,8 @@ from ._notebook import is_in_notebook
 
 _REPEATED = ("kill", "freeze", "copy_of")
 
+defaults: dict[str, Any] = {}  # of all jobs; `connect` sets the pool
+
 
 def as_words(options: Mapping[str, Any]) -> list[str]:
     """`min_cells=4, blocks=(2, 2), json=True` as a command line."""
@@ -68,11 +70,18 @@ def run_options(keywords: Mapping[str, Any]) -> Any:
             known = re.findall(r"^ +--([\w-]+)", _engine.RunOptions.help(), re.M)
             raise BadInput(f"`{name}` is not an argument of this call, and not a run option. help() lists the call's "
                            f"arguments, and the run options are {', '.join(known).replace('-', '_')}")
-    defaults = as_words(keywords)
-    options = _parse(defaults + (sys.argv[1:] if _is_script() else []))
+    options = _parse(as_words({**defaults, **keywords}) + (sys.argv[1:] if _is_script() else []))
     if options.arguments in (["--help"], ["-h"]):
         print(_engine.RunOptions.help(), end="")
         sys.exit(0)
     # By its full path, the interpreter finds its virtual environment again in `blockwork resume`.
     options.command = [sys.executable, *sys.orig_argv[1:]] if _is_script() else []
     return options
+
+
+def of_pool(keywords: Mapping[str, Any]) -> Any:
+    """The options with which a call is sent to a pool, or None if it runs here. `keywords` may hold any others."""
+    chosen = {name: keywords[name] for name in keywords.keys() & {"pool", "check"}}
+    if not (defaults or "pool" in chosen or any(word.startswith("--pool") for word in sys.argv)):
+        return None
+    return options if _engine.is_for_pool(options := run_options(chosen)) else None

@@ -7,6 +7,7 @@ from typing import Any, Literal
 
 from .. import _engine
 from .._reading._dimensions import Dimensions
+from .._launching._recipes import remade
 from .._errors import BadInput
 from .._reading._input import Input, is_flag, names_in, periodic_names
 
@@ -76,6 +77,9 @@ class Grid:
             positions are those of one window, and `block.grid` has the present window's bounds.
     """
 
+    _recipe: Any
+
+    @remade
     def __init__(self, cells: int | Sequence[int] | Mapping[Any, int] = (),
                  blocks: int | Sequence[int] = (),
                  ghost: int | Sequence[int] = (), periodic: Sequence[bool] | str | Iterable[str] = (),
@@ -107,7 +111,7 @@ class Grid:
     def in_window(self, window: int) -> "Grid":
         """The same grid, with the bounds that its blocks have in that window."""
         other = copy.copy(self)
-        other._decomposition = self._decomposition.in_window(window)
+        other._decomposition, other._recipe = self._decomposition.in_window(window), None
         return other
 
     def position(self, block: int) -> tuple[int, ...]:

@@ -10,9 +10,10 @@ import numpy as np
 
 from .. import _engine
 from .._fingerprint import _closed, _identity
-from .._launching import _node, _notebook, _options
+from .._launching import _node, _notebook, _options, _recipes
 from .._reading import _input
 from .._workers import _forking, _pickling, _state
+from .._writing._outputs import Table
 from . import _fields, _ghosts, _merging, _sources
 from ._algorithm_steps import AlgorithmSteps
 from .._fingerprint._arguments import describes_its_steps
@@ -59,6 +60,7 @@ class Job(StatisticsSteps, OutputSteps, AlgorithmSteps, SlidingSteps):
     variables that are set before `run`. Each may take a `Block` as one more, last, argument.
     """
 
+    @_recipes.remade
     def __init__(self, cells: int | Sequence[int] | Mapping[Any, int] = (),
                  blocks: int | Sequence[int] = (),
                  ghost: int | Sequence[int] = (), periodic: Sequence[bool] | str | Iterable[str] = (),
@@ -67,6 +69,7 @@ class Job(StatisticsSteps, OutputSteps, AlgorithmSteps, SlidingSteps):
         self.grid = Grid(cells, blocks, ghost, periodic, boundaries, dims, windows)
         self._plan = _engine.Job(self.grid._decomposition)
         self._variables = Variables(self.grid)
+        self._history = _recipes.History()
         self._generators = Generators()
         self._calls: list[tuple] = []  # of its steps, with their arguments
         self._identity: list[str] = []  # what steps derive from the cells and coordinates of their arguments
@@ -467,6 +470,12 @@ class Job(StatisticsSteps, OutputSteps, AlgorithmSteps, SlidingSteps):
             raise BadInput("loops and conditions need `with`, as in `with job.repeat(3):`")
         self.grid._dimensions.check_labels()
         run_options = _options.run_options(self._options | options)
+        if _engine.is_for_pool(run_options):
+            from .._launching import _pool_jobs  # cloudpickle is imported only when it is needed
+
+            return _pool_jobs.run(self, finish, self._options | options, run_options)
+        for table in self._history.arguments_of_type(Table):
+            table._rows_from_pool = None
         _node.claim()
         inputs = list({id(one): one for one in [*self._inputs, *self._sources]}.values())
         named = self._variables.values()

@@ -13,6 +13,7 @@ import numpy as np
 
 from .. import _engine
 from .._fingerprint import _identity
+from .._launching._recipes import remade
 from .._errors import BadInput
 from ._packing import IN_STORED_UNITS, PACKING
 
@@ -119,10 +120,12 @@ class Variable:
     def __array__(self, dtype: Any = None, copy: bool | None = None) -> np.ndarray:
         return np.asarray(self.values, dtype)
 
+    @remade
     def astype(self, dtype: Any) -> "Variable":
         """A view as float32 or float64; or as the stored type of integers, which is not unpacked."""
         return Variable(self._raw, self.dims, dtype, self._selections, self._labels)
 
+    @remade
     def __getitem__(self, key: Any) -> "Variable":
         selection = selection_of(key, self.shape)
         names = iter(self.dims)
@@ -155,6 +158,7 @@ class Dataset(Mapping[str, Variable]):
 
     # `ignore_dates` is off because dates show a missing or misplaced file; see JoinOptions in io/series.hpp
     # and journal/joining-files.md.
+    @remade
     def __init__(self, paths: Paths, *, ignore_dates: bool = False) -> None:
         self.paths: list[str] = expanded_paths(paths)
         self._raw = _engine.Dataset(self.paths)
@@ -177,6 +181,7 @@ class Dataset(Mapping[str, Variable]):
     def __contains__(self, name: object) -> bool:
         return name in self._raw.variable_names()
 
+    @remade
     def __getitem__(self, name: str) -> Variable:
         """Joined along time over the files that have it. Raises BadInput if there is none, or they do not fit."""
         variable = _whole(self._variable(name))
@@ -195,6 +200,7 @@ class Dataset(Mapping[str, Variable]):
     def get(self, name: str, default: Any = None) -> Any:
         return self[name] if name in self else default
 
+    @remade
     def in_file(self, name: str, file: int = 0) -> Variable:
         """As one of the files has it: for a mask or a coordinate, which every file repeats."""
         return _whole(self._raw.files()[operator.index(file)].variable(name))

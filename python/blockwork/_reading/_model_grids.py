@@ -11,6 +11,7 @@ from numpy.typing import ArrayLike, NDArray
 
 from .. import _engine
 from ._datasets import Dataset, Paths, expanded_paths
+from .._launching._recipes import remade
 from .._errors import BadInput, warn
 from .._fingerprint._identity import checksum
 
@@ -123,6 +124,7 @@ class CurvilinearGrid:
         6000000.0
     """
 
+    @remade
     def __init__(self, x: ArrayLike, y: ArrayLike, units: str = "degrees", stagger: str = "none",
                  columns: int | None = None) -> None:
         x, y = _filled(x, np.float64), _filled(y, np.float64)
@@ -207,6 +209,7 @@ class ModelGrid:
 
     # ModelOptions in grids/model_grid.hpp says why `zero_is_land`, `land_is_marked` and `ignore_dates` are off,
     # and when to turn them on.
+    @remade
     def __init__(self, paths: Paths, *, u: str | None = None, v: str | None = None, x: str | None = None,
                  y: str | None = None, stagger: Literal["none", "after", "before"] | None = None,
                  components: Literal["grid", "east", "falling-rows", "falling-columns"] | None = None,
@@ -232,6 +235,8 @@ class ModelGrid:
         grid = model.curvilinear()
         self.curvilinear: CurvilinearGrid | None = grid and CurvilinearGrid.__new__(CurvilinearGrid)._adopt(
             grid, self._made_from)
+        if self.curvilinear:
+            vars(self.curvilinear)["_recipe"] = _curvilinear_of, (self.paths, options)
 
     def __repr__(self) -> str:
         return f"<blockwork.ModelGrid: {self.summary}>"
@@ -263,3 +268,7 @@ class ModelGrid:
         widths = 0, 0, ghost, ghost
         return self._model.velocities([along.start - width for along, width in zip(ranges, widths)],
                                       [along.start + len(along) + width for along, width in zip(ranges, widths)])
+
+
+def _curvilinear_of(paths: list[str], options: dict[str, Any]) -> CurvilinearGrid | None:
+    return ModelGrid(paths, **options).curvilinear

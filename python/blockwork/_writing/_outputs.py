@@ -15,6 +15,7 @@ from .. import _engine
 from .._plans import _fields
 from .._plans._block import Block
 from .._fingerprint._digest import without_remarks
+from .._launching._recipes import remade
 from .._errors import BadInput
 from .._plans._grid import Grid
 
@@ -139,9 +140,11 @@ class Table:
         attrs: the attributes of the whole file. A CSV has no place for any.
     """
 
+    @remade
     def __init__(self, path: str | os.PathLike, columns: Mapping[str, Any], dimension: str = "row",
                  attrs: Attributes | None = None) -> None:
         self._file = _engine.Table(absolute(path), dimension, _attributes(attrs))
+        self._rows_from_pool: int | None = None
         self._columns = [_Column(name, *_with_attributes(kind)) for name, kind in columns.items()]
         self._description = [dimension, without_remarks(attrs or {}), [  # for a job's fingerprint
             (one.name, one.dtype, one.categories, without_remarks(one.attrs)) for one in self._columns]]
@@ -154,7 +157,7 @@ class Table:
     @property
     def row_count(self) -> int:
         """How many rows the file has, once the job has written it."""
-        return self._file.row_count()
+        return self._file.row_count() if self._rows_from_pool is None else self._rows_from_pool
 
     def _arrays(self, rows: Any) -> tuple[int, list[np.ndarray]]:
         if rows is None or (hasattr(rows, "__len__") and len(rows) == 0):

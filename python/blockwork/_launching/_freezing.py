@@ -1,0 +1,134 @@
+"""Turns a call into bytes for the machines of a pool, and back."""
+
+import importlib
+import inspect
+import io
+import mmap
+import pickle
+import random
+import sys
+from collections.abc import Collection
+from typing import Any
+
+import cloudpickle
+import numpy as np
+
+from .. import _engine
+from .._errors import BadInput
+from .._fingerprint._code import imports_of, is_analysts
+from .._fingerprint._digest import Digest
+from .._plans._block import Answer, Merged
+from .._plans._grid import Grid
+from .._reading._datasets import Dataset, Variable
+from .._workers._random import _generator_behind, _seeder_of
+
+
+def _handle(kind: type, attributes: dict[str, Any]) -> Any:
+    """It gets the rest when its step is declared again, if it belongs to the job that runs."""
+    vars(handle := object.__new__(kind)).update(attributes)
+    return handle
+
+
+def _links(targets: list[list[int]]) -> Any:
+    return _engine.Links(Grid(blocks=len(targets))._decomposition, targets)
+
+
+def _mapped(file: tuple, shape: tuple, dtype: np.dtype, offset: int, strides: tuple) -> np.memmap:
+    whole = np.memmap(*file)
+    view = np.ndarray.__new__(np.memmap, shape, dtype, whole, offset, strides)
+    vars(view).update(vars(whole))
+    return view
+
+
+def _recipe_of_map(view: np.memmap) -> Any:
+    """Pickle would copy the file's contents, and lose what callbacks write."""
+    whole: Any = view
+    while isinstance(whole.base, np.ndarray):
+        whole = whole.base
+    if not isinstance(whole.base, mmap.mmap) or not whole.filename or whole.mode == "c":
+        return NotImplemented
+    file = whole.filename, "u1", "r" if whole.mode == "r" else "r+", whole.offset, whole.nbytes
+    return _mapped, (file, view.shape, view.dtype, view.ctypes.data - whole.ctypes.data, view.strides)
+
+
+def _is_analysts_code(value: Any) -> bool:
+    if inspect.isfunction(value):
+        return is_analysts(value.__globals__.get("__name__", ""))
+    if inspect.ismodule(value):
+        return is_analysts(value.__name__)
+    return isinstance(value, type) and is_analysts(str(value.__module__))
+
+
+class Freezer(cloudpickle.Pickler):
+    """Each `dump` adds a value, which shares its objects with the earlier ones. `job` is the one that is to run."""
+
+    def __init__(self, job: Any = None) -> None:
+        self.file = io.BytesIO()
+        super().__init__(self.file)
+        self._job = job
+        self.code: list[Any] = []  # the analyst's functions, classes and modules that it has met
+        self.opened: list[Any] = []  # what the machines will open again
+        self._generators: dict[int, Any] = {}
+
+    def reducer_override(self, value: Any) -> Any:
+        if _is_analysts_code(value):
+            self.code.append(value)
+        if (generator := _generator_behind(value)) is not None:
+            self._generators[id(generator)] = generator
+        if isinstance(value, (Dataset, Variable)):
+            self.opened.append(value)
+        if isinstance(value, (Answer, Merged)):
+            return _handle, (type(value), {name: vars(value)[name] for name in vars(value).keys() & {"_grid", "_index"}})
+        if self._job is not None and value is self._job.grid:
+            return getattr, (self._job, "grid")
+        if isinstance(value, _engine.Links):
+            return _links, (value._targets(),)
+        if isinstance(value, np.memmap):
+            return _recipe_of_map(value)
+        is_ours = any(str(kind.__module__).partition(".")[0] == "blockwork" for kind in type(value).__mro__)
+        if is_ours and (recipe := getattr(value, "__dict__", {}).get("_recipe")):
+            is_extended = is_analysts(type(value).__module__) or value is self._job
+            added = {name: one for name, one in vars(value).items() if name[0] != "_" and name != "grid"}
+            return *recipe, added if is_extended and added else None
+        return super().reducer_override(value)
+
+    def advance_generators(self) -> None:
+        """As a job does that runs here, so that the next one draws other numbers."""
+        for generator in self._generators.values():
+            if not isinstance(generator, np.random.SeedSequence):
+                _seeder_of(generator)
+
+
+def frozen(value: Any) -> bytes:
+    (freezer := Freezer()).dump(value)
+    return freezer.file.getvalue()
+
+
+class Fingerprint:
+    """Of what may change on the way: each machine imports the analyst's modules, and opens the files, afresh."""
+
+    def __init__(self, parts: list[Any], left_out: Collection[str], steps: Any) -> None:
+        self._parts, self._left_out = parts, set(left_out)
+        self._hash = (digest := Digest(self._left_out)).of(parts, steps)
+        self._imports = sorted({name for code in digest.code if inspect.isfunction(code) and _is_analysts_code(code)
+                                for name in imports_of(code) if name in sys.modules and is_analysts(name)})
+        self._generators = np.random.get_bit_generator(), random.getstate()
+
+    def check(self, steps: Any) -> None:
+        """On a machine, which it first gives the imports and the shared generators that the client had."""
+        for name in self._imports:
+            importlib.import_module(name)
+        np.random.set_bit_generator(self._generators[0])
+        random.setstate(self._generators[1])
+        if Digest(self._left_out).of(self._parts, steps) != self._hash:
+            raise BadInput("the job is another one on the pool's machines, which import your modules and open your "
+                           "files afresh. If you have edited one of those, reload it or open it again. If you have "
+                           "set a variable inside a module, pass its value to your function instead")
+
+
+def thaw(unpickler: pickle.Unpickler) -> Any:
+    try:
+        return unpickler.load()
+    except (ImportError, AttributeError, OSError) as error:
+        raise BadInput(f"the pool's machines cannot load the job ({error}). They must see your modules and files "
+                       "under the same paths, as they are in this process") from None

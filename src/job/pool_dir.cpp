@@ -1,0 +1,142 @@
+#include "job/pool_dir.hpp"
+
+#include <fmt/format.h>
+
+#include "core/hash.hpp"
+#include "protocol/session/roster.hpp"
+#include "storage/ledger/registers.hpp"
+#include "storage/permissions.hpp"
+
+namespace bw {
+namespace {
+
+constexpr std::string_view name_of_secret = "pool-secret";
+
+Bytes bytes_of(const JobRequest& request) {
+  return to_bytes(static_cast<const Program&>(request), request.server_key, request.machines,
+                  request.serial);
+}
+
+}  // namespace
+
+PoolDir::PoolDir(const fs::path& path)
+    : path_(JobDir(fs::absolute(path)).path()), held_(storage::hold_trusted(path_)) {
+  if (!is_at(path_))
+    throw BadInput(fmt::format("there is no pool in {}; {}", path_.string(), how_to_start()));
+}
+
+// Several commands may make one pool at once, and link(2) gives them all the first one's secret.
+PoolDir PoolDir::make(const fs::path& path) {
+  const HeldFolder held = storage::claim_directory(path);
+  if (!held.is_own())
+    throw BadInput(fmt::format("cannot use {}: {}", path.string(), std::strerror(errno)));
+  for (const auto& entry : fs::directory_iterator(through_held(path))) {
+    if (entry.path().filename().native().starts_with(name_of_secret) || is_at(path)) continue;
+    throw BadInput(path.string() + " holds other files; give the pool a directory of its own");
+  }
+  if (!is_at(path)) {
+    const fs::path draft = path / fmt::format("{}.{:016x}", name_of_secret, random_number());
+    Secret::create(draft);
+    std::error_code taken;
+    fs::create_hard_link(through_held(draft), through_held(path / name_of_secret), taken);
+    fs::remove(through_held(draft));
+  }
+  for (const char* folder : {"session", "seats", "requests", "publishers", "jobs"})
+    storage::claim_directory(path / folder);
+  return PoolDir(path);
+}
+
+bool PoolDir::is_at(const fs::path& path) {
+  return storage::status_of(path / name_of_secret).has_value();
+}
+
+fs::path PoolDir::secret() const { return path_ / name_of_secret; }
+
+fs::path PoolDir::file_of(int job, const std::string& machine, std::string_view kind) const {
+  return this->job(job).logs() / fmt::format("{}.{}", machine, kind);
+}
+
+std::unique_ptr<Registers> PoolDir::job_registers() const {
+  return storage::directory_registers(session());
+}
+
+std::unique_ptr<Registers> PoolDir::seat_registers() const {
+  return storage::directory_registers(path_ / "seats");
+}
+
+int PoolDir::latest_job() const {
+  const std::unique_ptr<Registers> registers = job_registers();
+  session::LatestJob latest(*registers, "", 0);
+  latest.catch_up({});
+  return latest.log().job();
+}
+
+bool PoolDir::is_settled(int job) const {
+  const std::unique_ptr<Registers> registers = job_registers();
+  session::JobLog log(*registers, job, "", 0);
+  if (!log.refresh({})) throw JobFailed("cannot read " + session().string());
+  return log.verdict().has_value();
+}
+
+Resources PoolDir::resources() const {
+  const std::unique_ptr<Registers> registers = seat_registers();
+  session::Roster roster(*registers);
+  roster.refresh();
+  const std::vector<int> present = roster.present();
+  if (present.empty()) {
+    throw BadInput(
+        fmt::format("the pool in {} has no machines; {}", path_.string(), how_to_start()));
+  }
+  const session::Seat& first = roster.seats()[present.front()];
+  Resources least{static_cast<int>(present.size()), first.workers, first.memory_bytes};
+  for (const int number : present) {
+    const session::Seat& seat = roster.seats()[number];
+    least.workers = std::min(least.workers, seat.workers);
+    least.memory_bytes = std::min(least.memory_bytes, seat.memory_bytes);
+    least.over_network = least.over_network || seat.host != first.host;
+  }
+  return least;
+}
+
+std::string PoolDir::how_to_start() const {
+  return "start it with: " + command_on("pool --dir", path_);
+}
+
+Hash PoolDir::write(const JobRequest& request, std::string_view payload) const {
+  const Bytes bytes = bytes_of(request);
+  const Hash hash = hash_of(bytes);
+  if (!payload.empty()) replace_file(payload_of(hash), payload, Durable::no);
+  replace_file(file_of(hash), bytes.text(), Durable::no);
+  return hash;
+}
+
+JobRequest PoolDir::read(Hash request) const {
+  const Bytes bytes = Bytes::copy_of(read_file(file_of(request)).value_or(""));
+  if (hash_of(bytes) != request)
+    throw JobFailed(file_of(request).string() + " is damaged or gone; submit the job again");
+  JobRequest found;
+  Reader reader(bytes);
+  reader(static_cast<Program&>(found), found.server_key, found.machines, found.serial);
+  return found;
+}
+
+fs::path PoolDir::file_of(Hash request) const {
+  return path_ / "requests" / fmt::format("{:016x}{:016x}", request.high, request.low);
+}
+
+fs::path PoolDir::payload_of(Hash request) const { return file_of(request) += ".payload"; }
+
+void PoolDir::remove(Hash request) const {
+  std::error_code ignored;
+  for (const fs::path& file : {payload_of(request), file_of(request)})
+    fs::remove(through_held(file), ignored);
+}
+
+JobDir job_or_latest_of_pool(const fs::path& path) {
+  if (!PoolDir::is_at(path)) return JobDir(path);
+  const PoolDir pool(path);
+  if (const int latest = pool.latest_job(); latest > 0) return pool.job(latest);
+  throw BadInput(fmt::format("the pool in {} has had no job yet", path.string()));
+}
+
+}  // namespace bw

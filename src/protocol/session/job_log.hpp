@@ -1,0 +1,92 @@
+#pragma once
+
+// A session is a series of jobs on the same machines, one at a time: those of a pool, or those of
+// one program. This is its state machine, for one job:
+//
+//   running --settle--> settled --submit--> continued (for good: the next job is running)
+//                        |    ^
+//                       end  reopen
+//                        v    |
+//                    ended or failed
+//
+// The verdict is one write-once register. What follows it is the history of one lease, so of any
+// two processes that submit, end or take the lead at once, exactly one succeeds. See
+// journal/sessions.md.
+
+#include "protocol/role_lease.hpp"
+
+namespace bw::session {
+
+struct Verdict {
+  enum class Kind : std::uint8_t {
+    done,
+    failed,
+    cancelled,
+    deserted,  // no machine was left to run it
+  };
+
+  Kind kind = Kind::done;
+  std::string machine{};  // that has left the result, or the reason for the failure
+  int exit_status = 0;    // of the program there
+
+  bool operator==(const Verdict&) const = default;
+};
+
+// What has followed a job.
+enum class Sequel : std::uint8_t { open, continued, ended, failed };
+
+// One process's view of a job. Jobs are numbered from 1. Job 0 stands for the time before the
+// first, and is settled from the start.
+class JobLog {
+ public:
+  using Answer = RoleLease::Answer;
+
+  JobLog(Registers& registers, int job, std::string machine, std::uint64_t process);
+
+  int job() const { return job_; }
+  bool refresh(Time now);  // false if the registers did not answer
+
+  const std::optional<Verdict>& verdict() const { return verdict_; }
+  // The first verdict stands, so it may be another's afterwards. False if there was no answer.
+  bool settle(const Verdict& verdict);
+
+  Sequel sequel() const;
+  Bytes next_job() const;  // as it was submitted; only once the session has continued
+
+  // These succeed only if nothing has happened since the last refresh. If one is unanswered, it
+  // may still take effect.
+  Answer try_submit(Time now, const Bytes& next_job);
+
+ private:
+  Answer try_append(Time now, Sequel sequel, const Bytes& next_job);
+  std::string name_of_verdict() const;
+
+  Registers& registers_;
+  int job_;
+  std::optional<Verdict> verdict_;
+  RoleLease lease_;
+};
+
+// Follows a session to its latest job.
+class LatestJob {
+ public:
+  LatestJob(Registers& registers, std::string machine, std::uint64_t process);
+
+  // Moves on by at most one job, and says whether it has.
+  JobLog::Answer advance(Time now);
+  bool catch_up(Time now);  // false if the registers did not answer
+
+  JobLog& log() { return *log_; }
+  const JobLog& log() const { return *log_; }
+  const Bytes& submission() const { return submission_; }  // of that job, once it has advanced
+  void leave_hint();  // so that those who come later need not start from the first job
+
+ private:
+  Registers& registers_;
+  std::string machine_;
+  std::uint64_t process_;
+  std::optional<JobLog> log_;
+  Bytes submission_;
+};
+
+}  // namespace bw::session

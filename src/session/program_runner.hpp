@@ -1,0 +1,49 @@
+#pragma once
+
+// Runs each job of a pool on one machine, as `blockwork node --jobs-dir` would run its program. So
+// the job survives deaths as any other does, and just one machine runs the program to its end.
+
+#include "protocol/session/agent.hpp"
+#include "session/fork_server.hpp"
+#include "session/pool_machine.hpp"
+
+namespace bw::session {
+
+class ProgramRunner final : public AgentHost {
+ public:
+  ProgramRunner(const PoolDir& pool, MachineOptions options);
+  void serve(const Agent& agent) { agent_ = &agent; }
+
+  void start(int job, const Bytes& submission) override;
+  bool is_running() override;
+  Report report() override;
+  void stop(const Verdict& verdict) override;
+  void ask_to_leave() override;
+
+  int file_to_watch() const;  // besides SIGCHLD; or -1
+
+ private:
+  std::string name() const { return name_of_seat(agent_->seat().value()); }
+  fs::path store() const;
+  LedgerPlace ledger() const;
+  Handover prepare(const JobRequest& request) const;
+  void launch(Hash hash);
+  void note_exit(int status);
+  void signal(int number);
+  bool has_job_failed(int job_of_program) const;
+
+  const PoolDir& pool_;
+  const MachineOptions options_;
+  const std::string pool_name_;
+  const Agent* agent_ = nullptr;
+  std::optional<ForkServer> server_;
+
+  // The rest is about the latest job.
+  int job_ = 0;
+  pid_t child_ = 0;  // unless the server runs it
+  std::optional<int> exit_status_ = 0;
+  std::optional<Clock::time_point> kill_at_;
+  bool is_asked_to_leave_ = false;
+};
+
+}  // namespace bw::session

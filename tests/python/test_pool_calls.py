@@ -1,0 +1,171 @@
+"""`bw.connect`: calls and whole jobs give on a pool what they give here."""
+
+import importlib
+import os
+import sys
+import threading
+
+import numpy as np
+import pandas as pd
+import pytest
+import xarray as xr
+from harness import Jobs, blockwork
+from pools import start_pool
+
+import blockwork as bw
+
+
+@pytest.fixture(scope="module")
+def machines(tmp_path_factory):
+    jobs = Jobs(tmp_path_factory.mktemp("pool"))
+    yield start_pool(jobs, 2)
+    jobs.end_all()
+
+
+@pytest.fixture(autouse=True)
+def pool(machines, tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    with bw.connect(machines.dir) as connected:
+        yield connected
+
+
+@pytest.fixture
+def sst():
+    cells = np.random.default_rng(1).normal(size=(6, 20, 30))
+    xr.DataArray(cells, dims=["time", "y", "x"], coords={"x": np.arange(30.)}, name="sst").to_netcdf("sst.nc")
+    return xr.open_dataarray("sst.nc")
+
+
+def summing(load, blocks=4):
+    job = bw.Job(blocks=blocks)
+    job.self_contained()
+    job.load(load, rereadable=True)
+    return job, job.merge(lambda state: state, lambda a, b: a + b)
+
+
+def test_the_librarys_calls_need_no_word(pool, sst):
+    assert pool.machines == 2 and not pool.cancel()
+    xr.testing.assert_allclose(bw.reduce(sst.chunk(time=2) * 2, "mean", dim="time"), 2 * sst.mean("time"))
+    assert float(bw.quantile(bw.open("sst.nc", "sst")[1:3], 0.5)) == np.median(sst[1:3])
+    assert not list(filter(os.path.isdir, os.listdir()))  # no job ran here
+
+
+def test_the_census_is_the_same(pool):
+    assert blockwork("synth 3,1,64,96 -o ocean.nc").returncode == 0
+    pd.testing.assert_frame_equal(bw.census("ocean.nc"), bw.census("ocean.nc", pool=False, processes=1))
+
+
+@pytest.mark.parametrize("output", ["out.zarr", "out.nc"])
+def test_a_function_travels_only_with_the_word_and_its_output_feeds_the_next_call(sst, output):
+    factor = 3
+
+    def scale(cells):
+        return factor * cells
+
+    with pytest.raises(bw.BadInput, match="`scale` is your own code.*self_contained=True"):
+        bw.map_overlap(scale, sst, depth=0, output=output)
+    scaled = bw.map_overlap(scale, sst, depth=0, output=output, self_contained=True)
+    xr.testing.assert_allclose(scaled.compute(), 3 * sst)
+    assert float(bw.reduce(scaled, "max")) == 3 * float(sst.max())
+
+
+def test_a_whole_job_with_loops_links_and_outputs(sst):
+    job = bw.Job.like(field := bw.open("sst.nc", "sst"), blocks={"time": 3, "x": 2})
+    job.load(field)
+    with job.repeat_while(lambda now: now.get(largest) > 1):
+        job.each(lambda cells: cells / 2)
+        largest = job.merge(lambda cells: cells.max(), max)
+    job.exchange(job.grid.adjacent(), lambda cells, outbox: None, lambda cells, inbox: cells + len(inbox))
+    median, mean = job.quantile(None, 0.5), job.reduce(None, "mean", "time")
+    ids = job.gather(lambda cells, block: [block.id * job.grid.block_count])
+    job.write_table(table := bw.Table("rows.csv", {"top": "f8"}), lambda cells, block: {"top": [block.get(largest)]})
+    with pytest.raises(bw.BadInput, match=r"job.self_contained\(\)"):
+        job.run()
+    job.self_contained()
+    result = job.run(lambda result: result.notes.update(top=float(result.get(largest))))
+    assert result.get(largest) == result.notes["top"] == float(sst.max()) / 4
+    assert result.get(median) == np.median(sst) / 4 and list(result.get(ids)) == list(range(0, 36, 6))
+    np.testing.assert_allclose(result.get(mean), sst.mean("time") / 4)
+    assert table.row_count == len(pd.read_csv("rows.csv")) == 6
+
+    later, total = summing(lambda block: result.get(largest) + result.get(median))
+    assert later.run().get(total) == 4 * (result.get(largest) + result.get(median))
+    with pytest.raises(LookupError, match="another job's"):
+        result.get(total)
+
+
+def test_a_mapped_file_is_opened_again_and_not_copied():
+    np.arange(10.).tofile("in")
+    cells, out = np.memmap("in", "f8", "r")[2:], np.memmap("out", "f8", "w+", shape=4)
+
+    def load(block):
+        out[block.id] = cells[block.id]
+        return float(cells[block.id])
+
+    job, total = summing(load)
+    assert job.run().get(total) == 14 and list(out) == [2, 3, 4, 5]
+
+
+def test_random_numbers_are_those_of_a_job_that_runs_here():
+    def two_draws(**options):
+        generator = np.random.default_rng(5)
+        np.random.seed(7)
+        job, total = summing(lambda block: np.array([generator.random(), np.random.rand()]), blocks=2)
+        return np.array([job.run(**options).get(total) for _ in range(2)])
+
+    pooled = two_draws()
+    assert (pooled[0] != pooled[1]).all() and (pooled == two_draws(pool=False, processes=1)).all()
+
+
+def test_errors_come_back_and_the_pool_goes_on(sst):
+    with pytest.raises(bw.JobFailed, match="ZeroDivisionError"):
+        summing(lambda block: 1 // block.id)[0].run()
+    with pytest.raises(bw.BadInput, match="depht"):
+        bw.reduce(sst, "mean", dim="depht")
+    with pytest.raises(KeyError, match="absent"):
+        summing(lambda block: 1)[0].run(lambda result: {}["absent"])
+    lock = threading.Lock()
+    with pytest.raises(bw.BadInput, match="cannot be sent to a pool.*lock"):
+        summing(lambda block: lock.locked())[0].run()
+    job, total = summing(lambda block: block.id)
+    assert job.run().get(total) == 6
+
+
+def test_each_job_imports_the_analysts_modules_afresh_and_refuses_other_ones(tmp_path, monkeypatch):
+    def write(factor):
+        (tmp_path / "pooled_model.py").write_text(f"FACTOR = {factor}\ndef load(block):\n    return FACTOR\n")
+
+    def run():
+        job, total = summing(model.load)
+        return job.run().get(total)
+
+    write(1)
+    monkeypatch.syspath_prepend(tmp_path)
+    model = importlib.import_module("pooled_model")
+    assert run() == 4
+    model.FACTOR = 2
+    with pytest.raises(bw.BadInput, match="another one on the pool's machines"):
+        run()
+    write(30)
+    importlib.reload(model)
+    assert run() == 120
+
+
+def test_an_array_whose_file_has_been_replaced_is_not_given_its_old_coordinates(sst):
+    (sst.compute() + 1).assign_coords(x=sst.x + 100).to_netcdf("new.nc")
+    os.replace("new.nc", "sst.nc")
+    with pytest.raises(bw.BadInput, match="open"):
+        bw.reduce(sst, "mean", dim="time")
+
+
+def test_a_script_is_sent_to_the_pool_from_its_command_line(jobs, pool, script):
+    path = script("""
+        import os, blockwork as bw
+        job = bw.Job(blocks=2)
+        job.self_contained()
+        job.load(lambda block: os.getsid(0))
+        sessions = job.gather(lambda session: [session])
+        print(*set(job.run().get(sessions)) - {os.getsid(0)})
+    """)
+    client = jobs.spawn([sys.executable, path, "--pool", pool.dir], pool.dir)
+    assert client.wait() == 0 and client.stdout.strip().isdigit(), client.stderr
