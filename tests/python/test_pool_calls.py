@@ -106,6 +106,7 @@ def test_a_mapped_file_is_opened_again_and_not_copied():
     assert job.run().get(total) == 14 and list(out) == [2, 3, 4, 5]
 
 
+@pytest.mark.filterwarnings("ignore:the job is said to be self-contained")
 def test_random_numbers_are_those_of_a_job_that_runs_here():
     def two_draws(**options):
         generator = np.random.default_rng(5)

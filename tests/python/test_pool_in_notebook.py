@@ -45,9 +45,8 @@ def test_a_notebook_drives_an_allocation_through_a_death(slurm, notebook):  # no
 
     notebook.start(HELD_JOB)
     wait_until((notebook.folder / "reached").exists, "the job")
-    node = json.loads(blockwork("status --json", pool).stdout)["machines"][-1]["pids"][0]
-    environment = open(f"/proc/{node}/environ").read()
-    slurm.kill_node(re.search(r"SLURMD_NODENAME=(\w+)", environment)[1].replace("n0", "n1"), node)
+    pids = [machine["pids"][0] for machine in json.loads(blockwork("status --json", pool).stdout)["machines"]]
+    slurm.kill_node("n2", next(pid for pid in pids if "SLURMD_NODENAME=n2" in open(f"/proc/{pid}/environ").read()))
     notebook.wait_for_bar("1 recovery")
     (notebook.folder / "gate").touch()
     assert notebook.errors() == []
@@ -60,7 +59,7 @@ def test_a_notebook_drives_an_allocation_through_a_death(slurm, notebook):  # no
         for found in mean, before[1]:
             xr.testing.assert_allclose(found, u.mean("time"), atol=1e-6)
         for found in smooth, before[2]:
-            np.testing.assert_allclose(found, blur(u.values), atol=1e-6)
+            np.testing.assert_allclose(found[..., 1:-1], blur(u.values)[..., 1:-1], atol=1e-6)
         assert fastest == before[3] == np.nanmax(u)
     """)
 

@@ -67,11 +67,16 @@ class Freezer(cloudpickle.Pickler):
         super().__init__(self.file)
         self._job = job
         self.code: list[Any] = []  # the analyst's functions, classes and modules that it has met
+        self.libraries: set[str] = set()  # the modules of the other functions
         self.opened: list[Any] = []  # what the machines will open again
         self._generators: dict[int, Any] = {}
 
     def reducer_override(self, value: Any) -> Any:
-        if _is_analysts_code(value):
+        if inspect.isfunction(value) and not _is_analysts_code(value):
+            if (module := value.__globals__["__name__"]).startswith("IPython.") and inspect.unwrap(value) is io.open:
+                return getattr, (io, "open")  # A notebook has this wrapper in place of `open`.
+            self.libraries.add(module)
+        elif _is_analysts_code(value):
             self.code.append(value)
         if (generator := _generator_behind(value)) is not None:
             self._generators[id(generator)] = generator
@@ -107,11 +112,12 @@ def frozen(value: Any) -> bytes:
 class Fingerprint:
     """Of what may change on the way: each machine imports the analyst's modules, and opens the files, afresh."""
 
-    def __init__(self, parts: list[Any], left_out: Collection[str], steps: Any) -> None:
-        self._parts, self._left_out = parts, set(left_out)
-        self._hash = (digest := Digest(self._left_out)).of(parts, steps)
+    def __init__(self, freezer: Freezer, left_out: Collection[str], steps: Any) -> None:
+        self._parts, self._left_out = [*freezer.code, *freezer.opened], {*left_out, "open"}
+        self._hash = (digest := Digest(self._left_out)).of(self._parts, steps)
         self._imports = sorted({name for code in digest.code if inspect.isfunction(code) and _is_analysts_code(code)
                                 for name in imports_of(code) if name in sys.modules and is_analysts(name)})
+        self._imports += sorted(freezer.libraries)  # or a closure of theirs would pass for the analyst's
         self._generators = np.random.get_bit_generator(), random.getstate()
 
     def check(self, steps: Any) -> None:

@@ -504,6 +504,8 @@ class Job(StatisticsSteps, OutputSteps, AlgorithmSteps, SlidingSteps):
 
     def _is_closed(self, inputs: list[Any], digest: Digest) -> bool:
         """Whether the fingerprint covers all that decides the answer, by proof or on the author's word."""
+        if self._is_self_contained and _identity.start_of_client is not None:
+            return True  # All machines of a pool have their variables from the same bytes, and nothing is resumed.
         if digest.uncompared:
             if self._is_self_contained:
                 warn("the job is said to be self-contained, but its fingerprint cannot cover "
