@@ -5,6 +5,7 @@
 
 import argparse
 import contextlib
+import operator
 import os
 import statistics
 import subprocess
@@ -31,7 +32,7 @@ def own_function(**options: Any) -> int:
     job = bw.Job(blocks=BLOCKS)
     job.self_contained()
     job.load(lambda block: block.id, rereadable=True)
-    total = job.merge(lambda number: number, lambda a, b: a + b)
+    total = job.merge(lambda number: number, operator.add)
     return job.run(**options).get(total)
 
 

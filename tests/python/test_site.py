@@ -96,7 +96,8 @@ def test_the_analysis_in_the_readme(folder):
 
 
 # Other tests run these pages.
-RUN_ELSEWHERE = {"pool.md", "from-mpi.md", "from-xarray.md", "model-grids.md", "quick-start.md", "sample-data.md", "tutorial.md"}
+RUN_ELSEWHERE = {"pool.md", "from-mpi.md", "from-xarray.md", "model-grids.md", "quick-start.md", "sample-data.md",
+                 "tutorial.md"}
 
 
 def guides_with(text):

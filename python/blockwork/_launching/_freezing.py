@@ -25,7 +25,8 @@ from .._workers._random import _generator_behind, _seeder_of
 
 def _handle(kind: type, attributes: dict[str, Any]) -> Any:
     """It gets the rest when its step is declared again, if it belongs to the job that runs."""
-    vars(handle := object.__new__(kind)).update(attributes)
+    handle: Any = object.__new__(kind)
+    vars(handle).update(attributes)
     return handle
 
 
@@ -83,7 +84,8 @@ class Freezer(cloudpickle.Pickler):
         if isinstance(value, (Dataset, Variable)):
             self.opened.append(value)
         if isinstance(value, (Answer, Merged)):
-            return _handle, (type(value), {name: vars(value)[name] for name in vars(value).keys() & {"_grid", "_index"}})
+            known = {name: one for name, one in vars(value).items() if name in ("_grid", "_index")}
+            return _handle, (type(value), known)
         if self._job is not None and value is self._job.grid:
             return getattr, (self._job, "grid")
         if isinstance(value, _engine.Links):

@@ -76,6 +76,10 @@ def connect(dir: str | os.PathLike) -> Pool:
     return Pool(path)
 
 
+def _search_path() -> list[str]:
+    return [os.path.abspath(folder) for folder in sys.path]
+
+
 def _key_of_server() -> str:
     """A machine's interpreter serves for as long as nothing is installed beside what it has loaded."""
     specs = [importlib.util.find_spec(name.partition(".")[0]) for name in PRELOADED]
@@ -88,7 +92,7 @@ def _payload(task: Any, job: Any, is_self_contained: bool) -> bytes:
     from ._freezing import Fingerprint, Freezer  # cloudpickle is imported only when it is needed
 
     freezer = Freezer(job)
-    freezer.dump((list(map(os.path.abspath, sys.path)), os.getcwd(), sys.argv if _options._is_script() else [""],
+    freezer.dump((_search_path(), os.getcwd(), sys.argv if _options._is_script() else [""],
                   time.time() - _identity.age_of_process_seconds()))
     try:
         freezer.dump(task)
@@ -111,7 +115,7 @@ def send(options: Any, task: Callable[[Callable[[Any], None]], Any], is_self_con
     Before it runs a job, the task calls `check` with the description of the steps of `job`, or with None.
     """
     payload = _payload(task, job, is_self_contained)
-    server = [sys.executable, "-c", _SERVER, *map(os.path.abspath, sys.path)]
+    server = [sys.executable, "-c", _SERVER, *_search_path()]
     with _notebook.ProgressBar() as bar:
         status, out, err, result = _engine.run_on_pool(options, server, _key_of_server(), payload,
                                                        bar.show if _notebook.is_in_notebook() else None)

@@ -47,7 +47,8 @@ def call_and_record(function: Callable, first: Any, arguments: tuple, keywords: 
 
 
 def _construct(kind: type, initializer: Callable, call: Call) -> Any:
-    call.make(initializer, made := object.__new__(kind))
+    made: Any = object.__new__(kind)
+    call.make(initializer, made)
     return made
 
 

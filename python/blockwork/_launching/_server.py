@@ -57,7 +57,7 @@ def _frozen_error(error: BaseException) -> bytes:
     with contextlib.suppress(Exception):  # not every exception can be made again from its `args`
         if isinstance(pickle.loads(frozen := _freezing.frozen(error)), Exception):
             return frozen
-    return _freezing.frozen(JobFailed("".join(traceback.format_exception_only(error)).rstrip()))
+    return _freezing.frozen(JobFailed("".join(traceback.format_exception_only(type(error), error)).rstrip()))
 
 
 def _become_job(packet: bytes) -> int:
