@@ -6,8 +6,8 @@
 #include <blockwork/errors.hpp>
 #include <cstring>
 
+#include "job/sequence_dir.hpp"
 #include "launcher/gate.hpp"
-#include "launcher/sequence_dir.hpp"
 
 namespace command {
 

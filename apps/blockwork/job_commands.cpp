@@ -7,8 +7,8 @@
 #include "core/linux.hpp"
 #include "job/pool_dir.hpp"
 #include "job/program_dir.hpp"
+#include "job/sequence_dir.hpp"
 #include "launcher/gate.hpp"
-#include "launcher/sequence_dir.hpp"
 #include "status/status.hpp"
 #include "storage/permissions.hpp"
 
@@ -69,8 +69,7 @@ bool is_program_unfinished(const bw::JobDir& dir) try {
   const int latest = sequence.latest_job();
   // Slurm's command marks an ending whenever it exits, but removes the last result only on success.
   if (is_slurms_dir || job.node->is_slurms) return sequence.has_result(latest);
-  using Fate = bw::SequenceDir::Fate;
-  if (sequence.has(latest, Fate::ended)) return sequence.has(latest, Fate::failed);
+  if (sequence.has_ended(latest)) return sequence.sequel(latest) == bw::session::Sequel::failed;
   return latest > 1 || sequence.has_result(latest);
 } catch (const std::exception&) {
   return false;

@@ -9,12 +9,12 @@
 #include <thread>
 
 #include "commands.hpp"
+#include "job/sequence_dir.hpp"
 #include "job/stop_signals.hpp"
 #include "launcher/delivery.hpp"
 #include "launcher/gate.hpp"
 #include "launcher/printing.hpp"
 #include "launcher/resumption.hpp"
-#include "launcher/sequence_dir.hpp"
 #include "protocol/timeouts.hpp"
 #include "runtime/words.hpp"
 #include "slurm_dir.hpp"
@@ -28,7 +28,6 @@ namespace {
 
 using namespace std::chrono_literals;
 namespace fs = bw::fs;
-using Fate = bw::SequenceDir::Fate;
 
 struct Request {
   std::string dir;
@@ -84,7 +83,7 @@ class Allocation {
     is_requeued_ = SlurmRun::current().is_requeue_of(last.run);
     if (is_requeued_ && !handover_.resume_dir.empty()) unsetenv(bw::unchanged_variable);
     LastCall{SlurmRun::current(), repeats_success_}.write(dir_);
-    for (int i = sequence_.latest_job(); i >= 1; --i) sequence_.forget_leaders(i);
+    sequence_.forget_leaders();
   }
 
   // Returns nothing if the call is to begin again in another directory: this one has turned out to
@@ -231,7 +230,7 @@ class Allocation {
 
   void end_waiting_machines() const {
     try {
-      sequence_.set(std::max(job_, 1), Fate::ended);
+      sequence_.end(std::max(job_, 1));
     } catch (const bw::JobFailed&) {  // NOLINT(bugprone-empty-catch): Slurm ends them instead
     }
   }
@@ -370,7 +369,7 @@ class Allocation {
     const std::string leader = sequence_.leader(job_);
     const auto step = std::ranges::find(steps_, leader, &Step::machine);
     if (step == steps_.end()) return result_holders(record);
-    const bool was_killed = step->exit_status.value_or(0) != 0 && !sequence_.has(job_, Fate::ended);
+    const bool was_killed = step->exit_status.value_or(0) != 0 && !sequence_.has_ended(job_);
     return was_killed && sequence_.has_result(job_) ? Words() : Words{step->machine};
   }
 

@@ -2,7 +2,7 @@
 
 #include <fmt/format.h>
 
-#include "launcher/sequence_dir.hpp"
+#include "job/sequence_dir.hpp"
 #include "objects/signed_urls.hpp"
 
 namespace command {

@@ -12,11 +12,11 @@
 #include "job/failed_start.hpp"
 #include "job/printed_text.hpp"
 #include "job/stop_signals.hpp"
-#include "launcher/job_sequence.hpp"
 #include "launcher/launch.hpp"
 #include "launcher/printing.hpp"
 #include "launcher/second_plan.hpp"
 #include "runtime/system.hpp"
+#include "session/job_sequence.hpp"
 
 namespace bw {
 namespace {

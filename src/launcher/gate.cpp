@@ -3,8 +3,8 @@
 #include <fmt/format.h>
 
 #include "job/ledger_client.hpp"
+#include "job/sequence_dir.hpp"
 #include "launcher/delivery.hpp"
-#include "launcher/sequence_dir.hpp"
 #include "protocol/launches.hpp"
 
 namespace bw {

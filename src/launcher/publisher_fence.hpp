@@ -8,7 +8,7 @@
 // passes, any later job finds the note, and fences the attempt.
 
 #include "job/pool_dir.hpp"
-#include "launcher/sequence_dir.hpp"
+#include "job/sequence_dir.hpp"
 
 namespace bw {
 

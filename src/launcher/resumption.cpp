@@ -5,11 +5,11 @@
 
 #include <thread>
 
+#include "job/sequence_dir.hpp"
 #include "job/stop_signals.hpp"
 #include "launcher/delivery.hpp"
 #include "launcher/gate.hpp"
 #include "launcher/joining.hpp"
-#include "launcher/sequence_dir.hpp"
 #include "protocol/timeouts.hpp"
 #include "protocol/window_schedules.hpp"
 #include "status/status.hpp"

@@ -38,7 +38,7 @@ bool RoleLease::is_held() const {
   return !entries_.empty() && !is_done() && entries_.back().process == self_.process;
 }
 
-bool RoleLease::has_lapsed(Time now) const {
+bool RoleLease::has_lapsed(Time now, Duration timeout) const {
   const auto is_own_claim = [&](std::size_t age) {
     if (age >= entries_.size()) return false;
     const Entry& entry = entries_.rbegin()[static_cast<std::ptrdiff_t>(age)];
@@ -48,8 +48,8 @@ bool RoleLease::has_lapsed(Time now) const {
   const bool has_failed_twice =
       !is_held() && is_own_claim(1) && entries_.back().process != entries_.rbegin()[1].process;
   if (is_own_claim(0) && !has_failed_twice) return true;
-  return heard_at_ && now - *heard_at_ >= registers_.scaled(std::max(
-                                              role_.timeout, doubled(Timeouts::role_timeout)));
+  return heard_at_ &&
+         now - *heard_at_ >= registers_.scaled(std::max(timeout, doubled(Timeouts::role_timeout)));
 }
 
 std::size_t RoleLease::takeovers() const {
@@ -76,7 +76,11 @@ LeaseRenewal RoleLease::renewal() const {
 }
 
 RoleLease::Answer RoleLease::try_append(Time now, bool is_done, Bytes note) {
-  const Bytes ours = to_bytes(Entry{self_.machine, self_.process, is_done, std::move(note)});
+  return try_append(now, {self_.machine, self_.process, is_done, std::move(note)});
+}
+
+RoleLease::Answer RoleLease::try_append(Time now, const Entry& entry) {
+  const Bytes ours = to_bytes(entry);
   const std::optional<Bytes> agreed = registers_.propose(
       name_of(entries_.size() + 1), ours, role_.is_brief ? Durable::no : Durable::yes);
   if (!agreed) return Answer::unanswered;

@@ -63,13 +63,18 @@ class RoleLease {
 
   // Whether nothing has happened for so long that the role may be taken. A claim in this machine's
   // own name is not waited for, since a machine runs one launcher at a time.
-  bool has_lapsed(Time now) const;
+  bool has_lapsed(Time now) const { return has_lapsed(now, role_.timeout); }
+  bool has_lapsed(Time now, Duration timeout) const;
   void begin_waiting(Time now) { heard_at_ = now; }
   std::size_t takeovers() const;  // since the work was last done
 
   // These add an entry, unless another has been added first. If unanswered, call the same again.
   Answer try_take(Time now, Bytes note = {}) { return try_append(now, false, std::move(note)); }
   Answer try_finish(Time now, Bytes note) { return try_append(now, true, std::move(note)); }
+  // A claim in another machine's name, so that the next launcher there comes first.
+  Answer try_give(Time now, std::string machine) {
+    return try_append(now, {std::move(machine), self_.process});
+  }
 
   LeaseRenewal renewal() const;  // of the claim that this process holds
 
@@ -77,6 +82,7 @@ class RoleLease {
   std::string name_of(std::size_t number) const;
   Duration doubled(Duration wait) const;
   Answer try_append(Time now, bool is_done, Bytes note);
+  Answer try_append(Time now, const Entry& entry);
   void learn(const Bytes& entry, Time now);
 
   Registers& registers_;

@@ -3,7 +3,7 @@
 #include <fmt/format.h>
 
 #include "job/failed_start.hpp"
-#include "launcher/sequence_dir.hpp"
+#include "job/sequence_dir.hpp"
 
 namespace bw::session {
 namespace {

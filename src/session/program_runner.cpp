@@ -6,8 +6,8 @@
 #include <csignal>
 
 #include "job/ledger_client.hpp"
+#include "job/sequence_dir.hpp"
 #include "launcher/delivery.hpp"
-#include "launcher/sequence_dir.hpp"
 #include "storage/permissions.hpp"
 
 namespace bw::session {
@@ -119,14 +119,13 @@ AgentHost::Report ProgramRunner::report() {
   try {
     const SequenceDir sequence(pool_.job(job_).path());
     const int last = sequence.latest_job();
-    if (!sequence.has(last, SequenceDir::Fate::ended)) {
+    if (!sequence.has_ended(last)) {
       own.is_final = status <= 2 && !is_asked_to_leave_ && has_job_failed(last);
       return own;
     }
     const std::string leader = sequence.leader(last);
     const bool is_here = leader == name();
-    if (!sequence.has(last, SequenceDir::Fate::failed))
-      return {{Verdict::Kind::done, leader}, is_here};
+    if (sequence.sequel(last) != Sequel::failed) return {{Verdict::Kind::done, leader}, is_here};
     return {{Verdict::Kind::failed, leader, is_here ? own.verdict.exit_status : 1}, is_here};
   } catch (const std::exception&) {  // The program has met the same damage, and has said so.
     return own;

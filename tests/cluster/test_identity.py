@@ -235,7 +235,7 @@ def test_a_saved_result_is_refused_although_the_ledger_that_knew_its_launch_is_g
     a, b = two_nodes(jobs, start_node, "--jobs-dir jobs")
     (jobs.folder / "go").touch()
     assert [a.wait(), b.wait()] == [0, 0]
-    (jobs.folder / "jobs/job-sequence/start-0/1/ended").unlink()  # as if it was killed after its job
+    (jobs.folder / "jobs/job-sequence/start-0/session/after-1-2").unlink()  # as if it was killed after its job
     shutil.rmtree(jobs.folder / "ledger")
     check_refused(jobs.resume(a))
 

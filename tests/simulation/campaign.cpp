@@ -69,7 +69,8 @@ void add(CampaignResult& total, const Batch& batch) {
 }  // namespace
 
 RunResult run_seed(std::uint64_t seed, bool tracing) {
-  if (seed >= first_seed_of_sessions) return sessions::run_pool(seed, tracing);
+  if (seed >= first_seed_of_sessions)
+    return (seed % 2 == 0 ? sessions::run_pool : sessions::run_program)(seed, tracing);
   if (seed >= first_seed_of_publishing) return publishing::World(seed, tracing).run();
   return Run(draw_scenario(seed), tracing).finish();
 }

@@ -11,19 +11,25 @@ namespace {
 
 const std::string hint_of_latest_job = "latest-job";
 
-// The note of each entry of the lease that is no claim.
+// The note of each entry of the lease that is no claim. A claim has an empty one, and so ends with
+// a zero byte too if the session is open after it.
 struct Step {
   Bytes next_job;
   Sequel sequel = Sequel::open;
 };
+
+RoleLease::Role role_after(int job) {
+  // The timeout is long, because a shared file system may stall, and a program would then go on
+  // twice.
+  return {fmt::format("after-{}", job), Timeouts::role_stall_timeout};
+}
 
 }  // namespace
 
 JobLog::JobLog(Registers& registers, int job, std::string machine, std::uint64_t process)
     : registers_(registers),
       job_(job),
-      lease_(registers, {fmt::format("after-{}", job), Timeouts::role_stall_timeout},
-             std::move(machine), process) {
+      lease_(registers, role_after(job), std::move(machine), process) {
   if (job == 0) verdict_.emplace();
 }
 
@@ -61,6 +67,36 @@ JobLog::Answer JobLog::try_submit(Time now, const Bytes& next_job) {
   return try_append(now, Sequel::continued, next_job);
 }
 
+std::size_t JobLog::leaders() const {
+  return lease_.entries().empty() || lease_.is_done() ? 0 : lease_.takeovers() + 1;
+}
+
+std::string JobLog::last_leader() const {
+  for (auto entry = lease_.entries().rbegin(); entry != lease_.entries().rend(); ++entry) {
+    if (entry->is_done && from_bytes<Step>(entry->note).sequel == Sequel::open) break;
+    if (!entry->machine.empty()) return entry->machine;
+  }
+  return "";
+}
+
+JobLog::Answer JobLog::try_lead(Time now) {
+  return sequel() == Sequel::open ? lease_.try_take(now) : Answer::no;
+}
+
+JobLog::Answer JobLog::try_end(Time now, Sequel ending) {
+  BW_REQUIRE(is_ending(ending) && sequel() == Sequel::open);
+  return try_append(now, ending, {});
+}
+
+JobLog::Answer JobLog::try_reopen(Time now) {
+  BW_REQUIRE(is_ending(sequel()));
+  return lease_.try_give(now, last_leader());
+}
+
+JobLog::Answer JobLog::try_vacate(Time now) { return try_append(now, Sequel::open, {}); }
+
+std::string JobLog::prefix_of_steps(int job) { return role_after(job).name + "-"; }
+
 JobLog::Answer JobLog::try_append(Time now, Sequel sequel, const Bytes& next_job) {
   if (this->sequel() == Sequel::continued) return Answer::no;
   return lease_.try_finish(now, to_bytes(Step{next_job, sequel}));
@@ -68,14 +104,15 @@ JobLog::Answer JobLog::try_append(Time now, Sequel sequel, const Bytes& next_job
 
 std::string JobLog::name_of_verdict() const { return fmt::format("verdict-{}", job_); }
 
-LatestJob::LatestJob(Registers& registers, std::string machine, std::uint64_t process)
+LatestJob::LatestJob(Registers& registers, std::string machine, std::uint64_t process,
+                     int first_job)
     : registers_(registers), machine_(std::move(machine)), process_(process) {
   int first = 0;
   try {
     if (const auto hint = registers.glance(hint_of_latest_job)) first = from_bytes<int>(*hint) - 1;
   } catch (const Malformed&) {  // NOLINT(bugprone-empty-catch): it was lost with the power
   }
-  log_.emplace(registers_, std::max(first, 0), machine_, process_);
+  log_.emplace(registers_, std::max(first, first_job), machine_, process_);
 }
 
 JobLog::Answer LatestJob::advance(Time now) {
@@ -93,6 +130,8 @@ bool LatestJob::catch_up(Time now) {
   return answer == JobLog::Answer::no;
 }
 
-void LatestJob::leave_hint() { registers_.overwrite(hint_of_latest_job, to_bytes(log_->job())); }
+void LatestJob::leave_hint(Registers& registers, int job) {
+  registers.overwrite(hint_of_latest_job, to_bytes(job));
+}
 
 }  // namespace bw::session

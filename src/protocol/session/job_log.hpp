@@ -35,8 +35,12 @@ struct Verdict {
 // What has followed a job.
 enum class Sequel : std::uint8_t { open, continued, ended, failed };
 
+constexpr bool is_ending(Sequel sequel) {
+  return sequel == Sequel::ended || sequel == Sequel::failed;
+}
+
 // One process's view of a job. Jobs are numbered from 1. Job 0 stands for the time before the
-// first, and is settled from the start.
+// first, and is settled from the start. A program's first job needs no submission.
 class JobLog {
  public:
   using Answer = RoleLease::Answer;
@@ -53,9 +57,25 @@ class JobLog {
   Sequel sequel() const;
   Bytes next_job() const;  // as it was submitted; only once the session has continued
 
+  // The leaders of a program (lead.hpp). A pool has none.
+  const RoleLease& lease() const { return lease_; }
+  std::size_t leaders() const;  // that have followed each other since it was last opened
+  bool is_led_by_another() const { return leaders() > 0 && !lease_.is_held(); }
+  std::string last_leader() const;  // also after an ending; empty if it has had none
+
   // These succeed only if nothing has happened since the last refresh. If one is unanswered, it
   // may still take effect.
   Answer try_submit(Time now, const Bytes& next_job);
+  Answer try_lead(Time now);  // only while it is open
+  Answer try_end(Time now, Sequel ending);
+  // After the first, the last leader has some time to return. After the second, any machine may
+  // lead at once, so it is only for when none is running.
+  Answer try_reopen(Time now);
+  Answer try_vacate(Time now);
+
+  // For a signal handler, which can use none of the above. The registers of what follows a job are
+  // named by this prefix and a number from 1, and the last byte of each is the Sequel after it.
+  static std::string prefix_of_steps(int job);
 
  private:
   Answer try_append(Time now, Sequel sequel, const Bytes& next_job);
@@ -70,7 +90,7 @@ class JobLog {
 // Follows a session to its latest job.
 class LatestJob {
  public:
-  LatestJob(Registers& registers, std::string machine, std::uint64_t process);
+  LatestJob(Registers& registers, std::string machine, std::uint64_t process, int first_job = 0);
 
   // Moves on by at most one job, and says whether it has.
   JobLog::Answer advance(Time now);
@@ -79,7 +99,10 @@ class LatestJob {
   JobLog& log() { return *log_; }
   const JobLog& log() const { return *log_; }
   const Bytes& submission() const { return submission_; }  // of that job, once it has advanced
-  void leave_hint();  // so that those who come later need not start from the first job
+
+  // Call it after a submission, so that those who come later need not start from the first job.
+  static void leave_hint(Registers& registers, int job);
+  void leave_hint() { leave_hint(registers_, log_->job()); }
 
  private:
   Registers& registers_;

@@ -79,5 +79,6 @@ class Stage {
 };
 
 RunResult run_pool(std::uint64_t seed, bool tracing);
+RunResult run_program(std::uint64_t seed, bool tracing);
 
 }  // namespace bw::sim::sessions

@@ -12,8 +12,9 @@
 // The handler also ends the process if --from-start has begun a later start of the program.
 
 #include "base/fd.hpp"
-#include "launcher/relaunch.hpp"
+#include "job/sequence_dir.hpp"
 #include "runtime/system.hpp"
+#include "session/relaunch.hpp"
 
 namespace bw {
 
@@ -21,15 +22,9 @@ namespace bw {
 // A process has one at a time.
 class LeaderGuard {
  public:
-  static constexpr std::string_view start_is_dropped =
-      "--from-start on another machine has dropped what this one was doing; to join the new start, "
-      "run `blockwork resume --from-start` here too";
-
-  // `folder` is the job's in the SequenceDir, and `claims` how the names of the claims there begin.
-  // They end with a number, and this leader's is `claim`. `next_start` is the name that the folder
-  // of the next start would have. `relaunch` may be null.
-  LeaderGuard(const fs::path& folder, const fs::path& claims, std::size_t claim,
-              const fs::path& next_start, std::unique_ptr<Relaunch> relaunch);
+  // `claim` is the number of this leader's step after that job. `relaunch` may be null.
+  LeaderGuard(const SequenceDir& dir, int job, std::size_t claim,
+              std::unique_ptr<Relaunch> relaunch);
   LeaderGuard(const LeaderGuard&) = delete;
   ~LeaderGuard();
 
@@ -41,18 +36,18 @@ class LeaderGuard {
  private:
   static void on_signal(int signal);
   void arm(std::chrono::nanoseconds delay) const;
-  bool has(const char* name) const;
+  std::optional<session::Sequel> sequel_after(std::size_t step) const;  // nothing if there is none
+  session::Sequel sequel() const;
   bool has_successor() const;
   bool is_dropped() const;
   void end_if_dropped() const;
   std::int64_t last_sign_of_life() const;
   bool holds_a_lock() const;
   void wait_for_successors() const;
-  [[noreturn]] void follow_ending() const;
+  [[noreturn]] void follow_ending(bool has_failed) const;
 
-  Fd folder_;
-  std::string leases_;  // these two are within it
-  std::string claims_;
+  Fd folder_;  // of the session's registers
+  std::string steps_;
   std::atomic<std::size_t> claim_;
   std::string next_start_;
   pid_t process_;

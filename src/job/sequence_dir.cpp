@@ -1,4 +1,4 @@
-#include "launcher/sequence_dir.hpp"
+#include "job/sequence_dir.hpp"
 
 #include <fmt/format.h>
 
@@ -10,6 +10,10 @@
 
 namespace bw {
 namespace {
+
+using session::JobLog;
+using session::Sequel;
+using Answer = JobLog::Answer;
 
 // Opening the directory makes an NFS client forget that the name was absent.
 bool is_there(const fs::path& file) {
@@ -67,8 +71,7 @@ void SequenceDir::begin_start() const {
 
 void SequenceDir::fail_if_dropped() const {
   const fs::path next = folder_of_start(start_ + 1);
-  if (is_there(next) && is_there(next / "begun"))
-    throw JobFailed(std::string(LeaderGuard::start_is_dropped));
+  if (is_there(next) && is_there(next / "begun")) throw JobFailed(std::string(start_is_dropped));
 }
 
 void SequenceDir::note_request(const std::string& note) const {
@@ -111,9 +114,11 @@ void SequenceDir::note_unsaved(int job) const {
 bool SequenceDir::was_unsaved(int job) const { return is_there(folder_of(job) / "unsaved"); }
 
 int SequenceDir::latest_job() const {
-  int job = 1;
-  while (has(job, Fate::continued)) ++job;
-  return job;
+  if (!is_there(session())) return 1;
+  const std::unique_ptr<Registers> registers = storage::directory_registers(session());
+  session::LatestJob latest(*registers, "", 0, /*first_job=*/1);
+  latest.catch_up({});
+  return latest.log().job();
 }
 
 std::optional<int> SequenceDir::serial_of(int job, Hash identity) const {
@@ -128,30 +133,63 @@ void SequenceDir::note_serial(int job, Hash identity, int serial) const {
   replace_file(folder_of(job) / name_of_serial(identity), std::to_string(serial), Durable::yes);
 }
 
-fs::path SequenceDir::file_of(int job, Fate fate) const {
-  constexpr std::array names = {"continued", "ended", "failed"};
-  return folder_of(job) / names.at(static_cast<std::size_t>(fate));
+// To read a register would make its folder.
+auto SequenceDir::look_at(int job, const auto& look) const {
+  const std::unique_ptr<Registers> registers = storage::directory_registers(session());
+  session::JobLog log(*registers, job, "", 0);
+  if (is_there(session())) log.refresh({});
+  return look(log, *registers);
 }
 
-bool SequenceDir::has(int job, Fate fate) const { return is_there(file_of(job, fate)); }
-
-void SequenceDir::set(int job, Fate fate) const {
-  if (fate != Fate::ended) return replace_file(file_of(job, fate), "", Durable::yes);
-  replace_file(file_of(job, fate), std::to_string(random_number()), Durable::no);
+Sequel SequenceDir::sequel(int job) const {
+  return look_at(job, [](const JobLog& log, Registers&) { return log.sequel(); });
 }
 
+std::string SequenceDir::leader(int job) const {
+  return look_at(job, [](const JobLog& log, Registers&) { return log.last_leader(); });
+}
+
+// An ending is known by its place in the history.
 bool SequenceDir::has_seen_ending(int job, const std::string& machine) const {
-  const std::optional<std::string> ending = read_file(file_of(job, Fate::ended));
-  if (!ending) return false;
-  // An empty one has lost its number with the power, so nobody can be late for it.
-  return ending->empty() || ending == read_file(folder_of(job) / ("seen-by-" + machine));
+  return look_at(job, [&](const JobLog& log, Registers& registers) {
+    return is_ending(log.sequel()) &&
+           registers.glance("seen-by-" + machine) == to_bytes(job, log.lease().entries().size());
+  });
 }
 
-void SequenceDir::note_ending_seen(int job, const std::string& machine) const try {
-  const std::optional<std::string> ending = read_file(file_of(job, Fate::ended));
-  if (ending) replace_file(folder_of(job) / ("seen-by-" + machine), *ending, Durable::no);
-} catch (const JobFailed& error) {
-  say(error.what());
+void SequenceDir::note_ending_seen(int job, const std::string& machine) const {
+  look_at(job, [&](const JobLog& log, Registers& registers) {
+    if (!is_ending(log.sequel())) return;
+    registers.overwrite("seen-by-" + machine, to_bytes(job, log.lease().entries().size()));
+  });
+}
+
+void SequenceDir::change(int job, const std::function<Answer(JobLog&)>& attempt) const {
+  const std::unique_ptr<Registers> registers = storage::directory_registers(session());
+  JobLog log(*registers, job, "", random_number());
+  Answer answer = Answer::no;
+  while (answer == Answer::no) answer = log.refresh({}) ? attempt(log) : Answer::unanswered;
+  if (answer != Answer::yes) throw JobFailed("cannot write to " + session().string());
+}
+
+void SequenceDir::end(int job) const {
+  change(job, [](JobLog& log) {
+    return log.sequel() == Sequel::open ? log.try_end({}, Sequel::ended) : Answer::yes;
+  });
+}
+
+void SequenceDir::reopen_if_failed(int job) const {
+  change(job, [](JobLog& log) {
+    return log.sequel() == Sequel::failed ? log.try_reopen({}) : Answer::yes;
+  });
+}
+
+void SequenceDir::forget_leaders() const {
+  const int latest = latest_job();
+  change(latest, [](JobLog& log) {
+    return is_ending(log.sequel()) || log.leaders() > 0 ? log.try_vacate({}) : Answer::yes;
+  });
+  for (int job = 1; job <= latest; ++job) fs::remove_all(through_held(folder_of(job) / "signs"));
 }
 
 void SequenceDir::note_written(int job, const std::string& path) const {
@@ -203,27 +241,8 @@ OutputInodes SequenceDir::inodes(int job) const try {
   return {};
 }
 
-void SequenceDir::clear(int job, Fate fate) const {
-  std::error_code ignored;
-  fs::remove(through_held(file_of(job, fate)), ignored);
-}
-
-std::unique_ptr<Registers> SequenceDir::registers_of(int job) const {
-  return storage::directory_registers(folder_of(job) / "leader");
-}
-
-std::string SequenceDir::leader(int job) const {
-  const std::unique_ptr<Registers> registers = registers_of(job);
-  RoleLease lease(*registers, leader_role(), "", 0);
-  lease.refresh({});
-  return lease.entries().empty() ? "" : lease.entries().back().machine;
-}
-
-std::unique_ptr<LeaderGuard> SequenceDir::guard_leader(int job, const RoleLease& held,
-                                                       std::unique_ptr<Relaunch> relaunch) const {
-  return std::make_unique<LeaderGuard>(folder_of(job), "leader/" + leader_role().name + "-",
-                                       held.entries().size(),
-                                       folder_of_start(start_ + 1).filename(), std::move(relaunch));
+std::unique_ptr<Registers> SequenceDir::signs_of(int job) const {
+  return storage::directory_registers(folder_of(job) / "signs");
 }
 
 bool SequenceDir::has_fingerprints() const {
@@ -232,12 +251,6 @@ bool SequenceDir::has_fingerprints() const {
 
 std::unique_ptr<Registers> SequenceDir::fingerprints() const {
   return storage::directory_registers(folder_of_start(start_) / "fingerprints");
-}
-
-void SequenceDir::forget_leaders(int job) const {
-  clear(job, Fate::ended);
-  clear(job, Fate::failed);
-  fs::remove_all(through_held(folder_of(job) / "leader"));
 }
 
 // The store may have been given to another program since, whose starts are not ours to count.

@@ -1,4 +1,4 @@
-#include "launcher/relaunch.hpp"
+#include "session/relaunch.hpp"
 
 #include <sys/stat.h>
 #include <unistd.h>

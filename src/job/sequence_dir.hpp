@@ -4,17 +4,15 @@
 // job_sequence.hpp. The first job has the directory itself, and the later ones job-2/ and so on.
 // Those hold ledgers and logs. All else is in the one folder job-sequence/, where start-0/ is for
 // the program's first start, and each --from-start makes the next. That counts once it has the file
-// `begun`. In it, each job has a folder that is named by its number, and comes to hold:
+// `begun`. In it, session/ has the registers that say which machine leads, and whether the program
+// has gone on or ended (protocol/session/job_log.hpp). And each job has a folder that is named by
+// its number, and comes to hold:
 //
 //   serial-HASH  how many jobs the program had made, with this one, which has that identity
 //   result.draft-EPOCH   saved by the machine that was given the result of that epoch
 //   result       the same, once the ledger says that the result of that epoch is published
 //   unsaved      empty; a machine was given the result, but had no room here to save it
-//   leader/      the lease of the machine that runs the program on, and of one that writes again
-//   continued    the program has gone on to the next job
-//   ended        or it has ended instead; it holds a random number
-//   failed       made before `ended`, if the exit status was not 0
-//   seen-by-NAME the number of the last ending that this machine has seen
+//   signs/       of machines that catch up, and the lease of one that writes an output again
 //   wrote-HASH   the path of a file that is not in the job's plan, which had that hash of its stamp
 //   outputs-on-NAME   whether this machine could see the job's outputs once they were published
 //   inodes       of those outputs, as the last writer found them before its program went on
@@ -23,15 +21,16 @@
 
 #include "job/earlier_output.hpp"
 #include "job/job_dir.hpp"
-#include "launcher/leader_guard.hpp"
-#include "protocol/role_lease.hpp"
+#include "protocol/session/job_log.hpp"
 
 namespace bw {
 
 // Jobs are numbered from 1.
 class SequenceDir {
  public:
-  enum class Fate : std::uint8_t { continued, ended, failed };
+  static constexpr std::string_view start_is_dropped =
+      "--from-start on another machine has dropped what this one was doing; to join the new start, "
+      "run `blockwork resume --from-start` here too";
 
   explicit SequenceDir(const fs::path& path);
   SequenceDir(fs::path path, int start) : path_(std::move(path)), start_(start) {}
@@ -69,9 +68,18 @@ class SequenceDir {
   void note_serial(int job, Hash identity,
                    int serial) const;  // unless it has one. Throws JobFailed
 
-  bool has(int job, Fate fate) const;
-  void set(int job, Fate fate) const;  // throws JobFailed
-  void clear(int job, Fate fate) const;
+  // These read the session afresh. If it cannot be read, they find it open, and without a leader.
+  fs::path session() const { return folder_of_start(start_) / "session"; }
+  session::Sequel sequel(int job) const;
+  bool has_continued(int job) const { return sequel(job) == session::Sequel::continued; }
+  bool has_ended(int job) const { return is_ending(sequel(job)); }
+  std::string leader(int job) const;  // empty if there is none yet
+
+  // These are for processes that do not lead. They throw JobFailed.
+  void end(int job) const;               // unless it has a sequel
+  void reopen_if_failed(int job) const;  // its last leader comes first
+  void forget_leaders() const;           // for a resume, while no machine runs
+
   // A machine that is started again after it has seen the ending is asked to repeat it. Any other
   // is only late.
   bool has_seen_ending(int job, const std::string& machine) const;
@@ -91,24 +99,18 @@ class SequenceDir {
   void note_inodes(int job, OutputInodes seen) const;  // as far as it can
   OutputInodes inodes(int job) const;
 
-  // The timeout is long, because a shared file system may stall, and the program would then go on
-  // twice.
-  static RoleLease::Role leader_role() { return {"leader", Timeouts::role_stall_timeout}; }
-  std::unique_ptr<Registers> registers_of(int job) const;
-  std::string leader(int job) const;  // empty if there is none yet
-  std::unique_ptr<LeaderGuard> guard_leader(int job, const RoleLease& held,
-                                            std::unique_ptr<Relaunch> relaunch) const;
+  std::unique_ptr<Registers> signs_of(int job) const;
+  fs::path mark_of_next_start() const { return folder_of_start(start_ + 1) / "begun"; }
 
   // The folder fingerprints/ of this start; see first_fingerprints.hpp.
   bool has_fingerprints() const;
   std::unique_ptr<Registers> fingerprints() const;
 
-  void forget_leaders(int job) const;  // for a resume, while no machine runs
-
  private:
   fs::path folder_of_start(int start) const;
   fs::path folder_of(int job) const { return folder_of_start(start_) / std::to_string(job); }
-  fs::path file_of(int job, Fate fate) const;
+  auto look_at(int job, const auto& look) const;
+  void change(int job, const std::function<RoleLease::Answer(session::JobLog&)>& attempt) const;
 
   fs::path path_;
   int start_ = 0;

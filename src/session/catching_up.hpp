@@ -11,7 +11,7 @@
 #include <thread>
 
 #include "job/lease_keeper.hpp"
-#include "launcher/sequence_dir.hpp"
+#include "job/sequence_dir.hpp"
 
 namespace bw {
 

@@ -1,4 +1,4 @@
-#include "launcher/catching_up.hpp"
+#include "session/catching_up.hpp"
 
 #include "transport/secret.hpp"
 
@@ -16,7 +16,7 @@ void CatchingUp::leave_job(const SequenceDir& dir, bool is_follower) {
   left_at_ = lease_clock();
   if (!is_follower) return;
   signs_ = at_each_renewal([dir, registers = std::shared_ptr<Registers>()]() mutable {
-    if (!registers) registers = dir.registers_of(1);
+    if (!registers) registers = dir.signs_of(1);
     registers->overwrite(sign_of_follower, to_bytes(random_number()));
   });
 }
@@ -30,8 +30,8 @@ void CatchingUp::wait_for_others(const SequenceDir& dir, int job,
                                  const std::function<void()>& stop_if_asked) const {
   // After quick code, the coordinator's own wait is long enough, and ends as soon as all have come.
   if (code_took_ < Timeouts().wait_for_members() / 2) return;
-  const std::unique_ptr<Registers> followers = dir.registers_of(1);
-  const std::unique_ptr<Registers> of_job = dir.registers_of(job);
+  const std::unique_ptr<Registers> followers = dir.signs_of(1);
+  const std::unique_ptr<Registers> of_job = dir.signs_of(job);
   WatchedClock clock;
   std::optional<Bytes> last_sign = followers->glance(sign_of_follower);
   for (Time heard_at{}, now{}; now - heard_at < Timeouts::role_timeout && now < 2 * code_took_;

@@ -1,4 +1,4 @@
-#include "launcher/first_fingerprints.hpp"
+#include "session/first_fingerprints.hpp"
 
 #include <fmt/format.h>
 

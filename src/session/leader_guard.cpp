@@ -1,4 +1,4 @@
-#include "launcher/leader_guard.hpp"
+#include "session/leader_guard.hpp"
 
 #include <fcntl.h>
 #include <poll.h>
@@ -18,6 +18,8 @@
 namespace bw {
 namespace {
 
+using session::Sequel;
+
 std::atomic<const LeaderGuard*> present_guard = nullptr;
 std::atomic<int> handlers_running = 0;
 
@@ -30,13 +32,12 @@ int guard_signal() { return SIGRTMAX - 2; }
 
 }  // namespace
 
-LeaderGuard::LeaderGuard(const fs::path& folder, const fs::path& claims, std::size_t claim,
-                         const fs::path& next_start, std::unique_ptr<Relaunch> relaunch)
-    : folder_(open(through_held(folder).c_str(), O_PATH | O_DIRECTORY | O_CLOEXEC)),
-      leases_(claims.parent_path()),
-      claims_(claims),
+LeaderGuard::LeaderGuard(const SequenceDir& dir, int job, std::size_t claim,
+                         std::unique_ptr<Relaunch> relaunch)
+    : folder_(open(through_held(dir.session()).c_str(), O_PATH | O_DIRECTORY | O_CLOEXEC)),
+      steps_(session::JobLog::prefix_of_steps(job)),
       claim_(claim),
-      next_start_(next_start),
+      next_start_(dir.mark_of_next_start().parent_path().filename()),
       process_(getpid()),
       own_lock_("WRITE " + std::to_string(process_) + " "),
       relaunch_(std::move(relaunch)) {
@@ -84,34 +85,43 @@ bool LeaderGuard::put_off() const {
   return !is_replaced;
 }
 
-bool LeaderGuard::has_successor() const {
+// Opening a folder makes an NFS client forget the names that were absent in it.
+std::optional<Sequel> LeaderGuard::sequel_after(std::size_t step) const {
   std::array<char, 128> name{};
-  std::to_chars(name.data() + claims_.copy(name.data(), 64), &name.back(), claim_ + 1);
-  return last_sign_of_life() != 0 && has(name.data());
+  std::to_chars(name.data() + steps_.copy(name.data(), 64), &name.back(), step);
+  const Fd opened(openat(folder_.get(), ".", O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  const Fd file(openat(folder_.get(), name.data(), O_RDONLY | O_CLOEXEC));
+  Sequel sequel{};
+  if (!file || lseek(file.get(), -1, SEEK_END) < 0 || read(file.get(), &sequel, 1) != 1)
+    return std::nullopt;
+  return sequel;
 }
 
-// Opening a folder makes an NFS client forget the names that were absent in it.
-bool LeaderGuard::has(const char* name) const {
-  const Fd opened(openat(folder_.get(), ".", O_RDONLY | O_DIRECTORY | O_CLOEXEC));
-  return faccessat(folder_.get(), name, F_OK, 0) == 0;
+Sequel LeaderGuard::sequel() const {
+  Sequel last = Sequel::open;
+  for (std::size_t step = claim_; const auto next = sequel_after(++step);) last = *next;
+  return last;
 }
+
+bool LeaderGuard::has_successor() const { return sequel_after(claim_ + 1) == Sequel::open; }
 
 bool LeaderGuard::is_dropped() const {
-  const Fd starts(openat(folder_.get(), "../..", O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  const Fd starts(openat(folder_.get(), "..", O_RDONLY | O_DIRECTORY | O_CLOEXEC));
   const Fd next(openat(starts.get(), next_start_.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
   return faccessat(next.get(), "begun", F_OK, 0) == 0;
 }
 
 void LeaderGuard::end_if_dropped() const {
   if (!is_dropped()) return;
-  for (const std::string_view text : {std::string_view("blockwork: "), start_is_dropped})
+  for (const std::string_view text :
+       {std::string_view("blockwork: "), SequenceDir::start_is_dropped})
     std::ignore = write(STDERR_FILENO, text.data(), text.size());
   end(1, "\n");
 }
 
 // Each renewal of a lease replaces a file in that folder, which this opens too.
 std::int64_t LeaderGuard::last_sign_of_life() const {
-  const Fd leases(openat(folder_.get(), leases_.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  const Fd leases(openat(folder_.get(), ".", O_RDONLY | O_DIRECTORY | O_CLOEXEC));
   struct stat status {};
   if (fstat(leases.get(), &status) != 0) return 0;
   return status.st_mtim.tv_sec * 1'000'000'000 + status.st_mtim.tv_nsec;
@@ -143,8 +153,7 @@ bool LeaderGuard::holds_a_lock() const {
   return false;
 }
 
-void LeaderGuard::follow_ending() const {
-  const bool has_failed = has("failed");
+void LeaderGuard::follow_ending(bool has_failed) const {
   static std::atomic<bool> is_taken = false;  // by one of the two threads that are guarded
   while (is_taken.exchange(true)) pause();
   if (has_failed && relaunch_ && holds_a_lock()) {
@@ -166,10 +175,11 @@ void LeaderGuard::wait_for_successors() const {
   constexpr int signs_of_a_live_one = 8;  // a claim of our own changes the folder a few times
   int signs = 0;
   std::int64_t sign = last_sign_of_life();
-  for (int polls = 0; polls < polls_in_silence && !has("continued"); ++polls) {
-    if (present_guard != this) return;
+  for (int polls = 0; polls < polls_in_silence; ++polls) {
+    const Sequel found = sequel();
+    if (present_guard != this || found == Sequel::continued) return;
     end_if_dropped();
-    if (has("ended")) follow_ending();
+    if (is_ending(found)) follow_ending(found == Sequel::failed);
     if (const std::int64_t now = last_sign_of_life(); std::exchange(sign, now) != now) {
       if (!has_successor()) return;  // this machine has taken the role back
       if (++signs == signs_of_a_live_one && holds_a_lock()) {

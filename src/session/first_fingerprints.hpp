@@ -10,7 +10,7 @@
 
 #include <blockwork/options.hpp>
 
-#include "launcher/sequence_dir.hpp"
+#include "job/sequence_dir.hpp"
 
 namespace bw {
 
