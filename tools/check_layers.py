@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""Fails if a file includes what its place in the tree forbids, or Python's modules import in a circle."""
+"""Fails if a file includes what its place in the tree forbids, or modules depend on each other in a circle."""
 
 import ast
 import graphlib
@@ -10,6 +10,9 @@ from pathlib import Path
 # Each may use only those before it.
 LAYERS = ["core", "layout", "protocol", "storage", "transport", "runtime", "job", "status", "launcher", "session",
           "check", "api"]
+
+# In these, a header and its source file count as one module, and no modules include each other in a circle.
+LAYERS_WITHOUT_CIRCLES = ["job", "status", "launcher", "session"]
 
 # libs/base/ is open to the engine and to the libraries, and uses neither.
 BASE = "base"
@@ -69,15 +72,26 @@ def imported_by(file):
             yield from (alias.name for alias in node.names) if source.is_dir() else [source.name]
 
 
-def circles(package):
+def includes_under(source):
+    graph = {}
+    for file in (file for layer in LAYERS_WITHOUT_CIRCLES for file in (source / layer).rglob("*.[ch]pp")):
+        module = str(file.relative_to(source).with_suffix(""))
+        headers = {header.removesuffix(".hpp") for header in INCLUDE.findall(file.read_text())}
+        graph.setdefault(module, set()).update(headers - {module})
+    return graph
+
+
+def circles(folder, graph, verb):
     try:
-        graphlib.TopologicalSorter({file.stem: set(imported_by(file)) for file in package.rglob("*.py")}).prepare()
+        graphlib.TopologicalSorter(graph).prepare()
     except graphlib.CycleError as error:
-        yield f"{package}: a circle of imports: {' imports '.join(reversed(error.args[1]))}"
+        yield f"{folder}: a circle of {verb}: {f' {verb} '.join(reversed(error.args[1]))}"
 
 
 def objections(root):
-    yield from circles(root / "python/blockwork")
+    package = root / "python/blockwork"
+    yield from circles(package, {file.stem: set(imported_by(file)) for file in package.rglob("*.py")}, "imports")
+    yield from circles(root / "src", includes_under(root / "src"), "includes")
     for top in ("include", "src", "libs", "apps", "examples"):
         for file in sorted((root / top).rglob("*.[ch]pp")):
             path = file.relative_to(root)

@@ -421,9 +421,8 @@ class Allocation {
   }
 
   bool is_refused_by_gate(const Step& step) const {
-    if (step.exit_status != 2) return false;
-    const std::string errors = bw::read_file(output(step, "err")).value_or("");
-    return errors.find(bw::words_of_the_gate) != std::string::npos;
+    return step.exit_status == 2 && bw::read_file(bw::mark_of_refused_work(dir_, step.machine)) ==
+                                        std::to_string(launch_.value);
   }
 
   int relay(const Step& step, const bw::Status& status) {

@@ -1,5 +1,7 @@
 #include <nanobind/stl/string.h>
 
+#include <blockwork/detail/refusals.hpp>
+
 #include "engine.hpp"
 
 namespace engine {
@@ -33,6 +35,13 @@ void raise_as(const char* name, const std::exception& error) {
 void translate(const std::exception_ptr& thrown, void* /*payload*/) {
   try {
     std::rethrow_exception(thrown);
+  } catch (const bw::detail::OtherJob& error) {  // The engine knows only that two hashes differ.
+    raise_as(
+        "BadInput",
+        bw::BadInput(std::string(error.what()) +
+                     ". The variables that callbacks use count too: if one is meant to differ, "
+                     "make it inside the callback, or name it in job.leave_out_of_fingerprint. If "
+                     "a dict is built from a set, sort the set"));
   } catch (const bw::BadInput& error) {
     raise_as("BadInput", error);
   } catch (const bw::JobFailed& error) {

@@ -5,6 +5,7 @@
 #include <atomic>
 #include <thread>
 
+#include "job/stop_signals.hpp"
 #include "runtime/system.hpp"
 #include "storage/ledger/round_trip.hpp"
 
@@ -102,6 +103,17 @@ void LedgerClient::amend(const std::function<bool(Record&)>& change) {
     }
   }
   throw JobFailed("the ledger does not answer");
+}
+
+void wait_for_ledger(const std::function<bool()>& ask, const std::function<void()>& stop) {
+  if (ask()) return;
+  const StopSignals signals;  // Python's own handler would not run until the wait was over
+  say("the ledger does not answer; waiting for it");
+  for (bool answered = false; !answered;) {
+    std::this_thread::sleep_for(Timeouts::ledger_retry);
+    answered = ask();
+    if (StopSignals::count() > 0) stop();
+  }
 }
 
 }  // namespace bw

@@ -46,4 +46,7 @@ class LedgerClient {
   LedgerReading latest_;
 };
 
+// Asks until the ledger answers. After a signal it calls `stop`, which throws.
+void wait_for_ledger(const std::function<bool()>& ask, const std::function<void()>& stop);
+
 }  // namespace bw

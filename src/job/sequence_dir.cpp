@@ -242,6 +242,7 @@ OutputInodes SequenceDir::inodes(int job) const try {
 }
 
 std::unique_ptr<Registers> SequenceDir::signs_of(int job) const {
+  storage::make_private_directory(folder_of(job) / "signs");  // which no overwrite would do
   return storage::directory_registers(folder_of(job) / "signs");
 }
 

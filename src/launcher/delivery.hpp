@@ -5,7 +5,7 @@
 
 #include "launcher/machines.hpp"
 #include "launcher/output_files.hpp"
-#include "launcher/prepare.hpp"
+#include "launcher/prepared_job.hpp"
 
 namespace bw {
 
@@ -25,9 +25,6 @@ std::optional<std::vector<Bytes>> published_summaries(const LedgerPlace& place,
 // the record's result. The ledger lacks it if that launcher died just afterwards.
 std::optional<Bytes> find_own_publication(const JobDir& dir, const Record& record,
                                           const Outputs& outputs, std::size_t index);
-
-// Asks until the ledger answers. After a signal it calls `stop`, which throws.
-void wait_for_ledger(const std::function<bool()>& ask, const std::function<void()>& stop);
 
 // Checks that the outputs can be written. Call it before the nodes are started. Throws BadInput.
 OutputFiles prepare_outputs(const PreparedJob& job);

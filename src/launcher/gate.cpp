@@ -2,9 +2,10 @@
 
 #include <fmt/format.h>
 
+#include <blockwork/detail/refusals.hpp>
+
 #include "job/ledger_client.hpp"
 #include "job/sequence_dir.hpp"
-#include "launcher/delivery.hpp"
 #include "protocol/launches.hpp"
 
 namespace bw {
@@ -130,11 +131,28 @@ void leave_own_launch() {
   is_word_void = true;
 }
 
+fs::path mark_of_refused_work(const JobDir& dir, const std::string& machine) {
+  return dir.logs() / (machine + ".needs-word");
+}
+
 void refuse_saved_work(const std::string& resume, const std::string& from_start) {
+  const Handover handover = Handover::from_environment();
+  if (handover.node && handover.node->is_slurms && handover.ticket) {
+    storage::try_replace_file(
+        mark_of_refused_work(JobDir(handover.node->jobs_dir), handover.node->name),
+        std::to_string(handover.ticket->launch.value), Durable::no);
+  }
   throw BadInput(fmt::format(
-      "the job runs your own code, and {} whether what that reads has changed. The saved work is "
-      "kept. If nothing has changed: {} --unchanged. To compute it all again: {}",
-      words_of_the_gate, resume, from_start));
+      "the job runs your own code, and a new launch cannot tell whether what that reads has "
+      "changed. The saved work is kept. If nothing has changed: {} --unchanged. To compute it all "
+      "again: {}",
+      resume, from_start));
+}
+
+void refuse_ledger_of_other_job() {
+  throw detail::OtherJob(
+      "the ledger holds a job with another program, plan, arguments, secret or input (the sizes "
+      "and times of input files count); use another ledger or --job");
 }
 
 }  // namespace bw

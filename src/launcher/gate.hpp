@@ -31,8 +31,10 @@ void join_new_launch(std::uint32_t fresh_starts);
 // Call it if another's --from-start has come after this process started. Its word is then void.
 void leave_own_launch();
 
-// By these words, Slurm's command tells this refusal from others.
-inline constexpr std::string_view words_of_the_gate = "a new launch cannot tell";
+// The second leaves the launch's id in that file, by which Slurm's command tells this refusal from
+// others.
+fs::path mark_of_refused_work(const JobDir& dir, const std::string& machine);
 [[noreturn]] void refuse_saved_work(const std::string& resume, const std::string& from_start);
+[[noreturn]] void refuse_ledger_of_other_job();
 
 }  // namespace bw

@@ -8,10 +8,9 @@
 #include <blockwork/result.hpp>
 #include <map>
 
-namespace bw {
+#include "launcher/prepared_job.hpp"
 
-// The program's own last step, which may write files and add notes to the result. It may be null.
-using Finish = std::function<void(Result&)>;
+namespace bw {
 
 // Why outputs may not be replaced, by their numbers. That does not matter for one that a resumed
 // job has published already.

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 
+#include <blockwork/detail/refusals.hpp>
 #include <thread>
 
 #include "job/sequence_dir.hpp"
@@ -10,6 +11,8 @@
 #include "launcher/delivery.hpp"
 #include "launcher/gate.hpp"
 #include "launcher/joining.hpp"
+#include "launcher/objections.hpp"
+#include "protocol/resuming.hpp"
 #include "protocol/timeouts.hpp"
 #include "protocol/window_schedules.hpp"
 #include "status/status.hpp"
@@ -47,55 +50,17 @@ bool is_job_running(const PreparedJob& job, LedgerClient& ledger) {
   return to_bytes(ledger.latest().coordinator_status) != first_status;
 }
 
-// A ledger on a file system that is not mounted yet looks like that of a new job. Nodes would begin
-// one, and delete their replicas of the commit as garbage.
-void check_not_gone_back(const PreparedJob& job, const std::optional<Record>& seen,
-                         const std::optional<Record>& record) {
-  if (!seen || seen->fingerprint != job.file.fingerprint) return;
-  if (!seen->commit && !seen->is_done()) return;
-  if (record && (record->run != seen->run || can_follow(*record, *seen))) return;
-  // The same command on an empty ledger may ask for a new run, but a resume does not.
-  if (!record && seen->is_done() && !(job.resumed && job.file.node)) return;
-  throw JobFailed(fmt::format(
-      "the ledger has gone back: it lacks what version {} had saved; put the right one in its "
-      "place, or drop that with: {}",
-      seen->version, job.resume_command(/*drops_commit=*/true)));
-}
-
 // A run that is started again keeps its identity, but ends in a later epoch.
 std::string name_of_delivery(const Record& record) {
   return fmt::format("{:016x} {}\n", record.run.value, record.view->epoch.value);
 }
 
-// Until then, the stores of a job that is done have the only copies of its result.
-bool was_delivered(const PreparedJob& job, const Record& record) {
-  return read_file(job.dir.last_delivery()) == name_of_delivery(record);
-}
-
-// Lets this host's stores serve the ledger's run, unless they may hold all that is left of another.
-// Only their marks are sure to have outlasted a loss of power, so the copy of the record can say
-// that the other run is over, but not that it had saved nothing.
+// Lets this host's stores serve the ledger's run.
 void hand_over_stores(const PreparedJob& job, const std::optional<Record>& record) {
-  const std::optional<Record> seen = read_record_copy(job.dir.last_record());
   for (const fs::path& store : stores_of(job)) {
     if (job.from_start) storage::drop_save_marks(store);
-    if (record && storage::is_marked_beyond(store, *record)) {
-      throw JobFailed(
-          "the ledger has gone back: it lacks a commit that this machine knows of; put the right "
-          "one in its place, or drop what was saved with: " +
-          job.resume_command(/*drops_commit=*/true));
-    }
     const std::optional<RunId> run = storage::run_of_store(store);
     if (!run || (record && record->run == run)) continue;
-    const bool is_over = seen && seen->run == run && seen->outcome &&
-                         (seen->is_done() ? was_delivered(job, *seen) : !seen->commit);
-    if (!is_over && !job.from_start) {
-      throw JobFailed(fmt::format(
-          "the ledger has gone back: it {}, and this machine has replicas of an earlier one; put "
-          "the right ledger in its place, or drop them with: {}",
-          record ? "holds another run of the job" : "holds no run",
-          job.resume_command(/*drops_commit=*/true)));
-    }
     std::error_code ignored;  // the node then refuses to start
     fs::remove(through_held(storage::run_mark(store, *run)), ignored);
   }
@@ -165,7 +130,7 @@ bool begin_start(const PreparedJob& job, LedgerClient& ledger) {
   const SequenceDir sequence(job.file.node->jobs_dir, job.file.start);
   ledger.amend([&](Record& record) {
     if (record.fingerprint != job.file.fingerprint) {
-      throw BadInput(
+      throw detail::OtherJob(
           "the ledger holds a job with another program, plan, arguments, secret or input; restore "
           "them, or start a new job in another directory");
     }
@@ -179,20 +144,54 @@ bool begin_start(const PreparedJob& job, LedgerClient& ledger) {
   return true;
 }
 
-// The gate. A job that other machines are running takes this one as a holder of replicas. A job
-// that has saved nothing begins again in this launch.
-void refuse_work_of_another_launch(const PreparedJob& job, LedgerClient& ledger) {
-  const std::optional<Record>& record = ledger.latest().record;
-  const auto is_anothers = [&] {
-    if (!record || record->fingerprint != job.file.fingerprint || job.may_work_on(*record))
-      return false;
-    if (record->outcome && !record->is_done() && !job.resumed) return false;  // it only says why
-    return record->is_done() || (record->commit && !record->start_over);
+LaunchFacts facts_of(const PreparedJob& job, const std::optional<Record>& shown,
+                     const std::optional<Record>& record) {
+  LaunchFacts facts{.fingerprint = job.file.fingerprint,
+                    .ticket = job.setup.settings.ticket,
+                    .is_resume = job.resumed,
+                    .from_start = job.from_start,
+                    .runs_again = job.runs_again,
+                    .is_node = job.file.node.has_value(),
+                    .record = record,
+                    .copy = read_record_copy(job.dir.last_record()),
+                    .shown = shown};
+  facts.was_copy_delivered =
+      facts.copy && read_file(job.dir.last_delivery()) == name_of_delivery(*facts.copy);
+  for (const fs::path& store : stores_of(job))
+    facts.stores.push_back(
+        {storage::run_of_store(store), record && storage::is_marked_beyond(store, *record)});
+  return facts;
+}
+
+void throw_if_refusal(Course course, const PreparedJob& job, const LaunchFacts& facts) {
+  const auto gone_back = [&](const std::string& how) {
+    return JobFailed(fmt::format("the ledger has gone back: it {} with: {}", how,
+                                 job.resume_command(/*drops_commit=*/true)));
   };
-  if (!is_anothers() || (job.file.node && is_job_running(job, ledger)) || !is_anothers()) return;
-  // A machine that has missed a --from-start may now ask for another.
-  if (job.from_start) write_record_copy(job.dir.last_record(), *record);
-  job.refuse_saved_work();
+  switch (course) {
+    case Course::other_job:
+      if (job.file.node) object_to_input(job);
+      refuse_ledger_of_other_job();
+    case Course::needs_word:
+      // A machine that has missed a --from-start may now ask for another.
+      if (job.from_start) write_record_copy(job.dir.last_record(), *facts.record);
+      job.refuse_saved_work();
+    case Course::ledger_lacks_seen_save:
+      throw gone_back(fmt::format(
+          "lacks what version {} had saved; put the right one in its place, or drop that",
+          facts.shown->version));
+    case Course::ledger_lacks_marked_save:
+      throw gone_back(
+          "lacks a commit that this machine knows of; put the right one in its place, or drop what "
+          "was saved");
+    case Course::stores_hold_another_run:
+      throw gone_back(
+          fmt::format("{}, and this machine has replicas of an earlier one; put the right ledger "
+                      "in its place, or drop them",
+                      facts.record ? "holds another run of the job" : "holds no run"));
+    default:
+      return;
+  }
 }
 
 void ready_for_another_launch(PreparedJob& job) {
@@ -303,13 +302,18 @@ LedgerReading read_earlier_launches(const PreparedJob& job) {
           "stopped");
     }
   }
-  if (!job.from_start) {
-    if (!job.file.node) ledger.amend([](Record& /*record*/) { return false; });  // only reads it
-    check_not_gone_back(job, known, ledger.latest().record);
+  if (!job.from_start && !job.file.node)
+    ledger.amend([](Record& /*record*/) { return false; });  // only reads it
+  LaunchFacts facts = facts_of(job, known, ledger.latest().record);
+  if (job.file.node && decide_course(facts) == Course::needs_word) {
+    const bool is_running = is_job_running(job, ledger);
+    facts = facts_of(job, known, ledger.latest().record);
+    facts.is_run_by_others = is_running;
   }
-  if (!job.runs_again) refuse_work_of_another_launch(job, ledger);
-  if (!job.from_start) hand_over_stores(job, ledger.latest().record);
-  if (job.resumed && !job.runs_again) clear_failure(job, ledger);
+  const Course course = decide_course(facts);
+  throw_if_refusal(course, job, facts);
+  if (!job.from_start) hand_over_stores(job, facts.record);
+  if (course == Course::retry) clear_failure(job, ledger);
   return ledger.latest();
 }
 

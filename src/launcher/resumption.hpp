@@ -1,7 +1,7 @@
 #pragma once
 
 #include "job/ledger_client.hpp"
-#include "launcher/prepare.hpp"
+#include "launcher/prepared_job.hpp"
 
 namespace bw {
 

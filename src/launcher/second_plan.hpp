@@ -4,8 +4,7 @@
 
 #include <blockwork/detail/second_plan.hpp>
 
-#include "launcher/launch.hpp"
-#include "launcher/prepare.hpp"
+#include "launcher/prepared_job.hpp"
 
 namespace bw {
 

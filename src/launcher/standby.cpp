@@ -55,11 +55,7 @@ void lock_or_stand_by(JobDir& dir, const JobFile& file, const JobPlace& place,
     }
     if (!ledger.refresh()) continue;
     const std::optional<Record>& record = ledger.latest().record;
-    if (record && record->fingerprint != file.fingerprint) {
-      throw BadInput(
-          "the ledger holds a job with another program, plan, arguments, secret or input; use "
-          "another ledger or --job");
-    }
+    if (record && record->fingerprint != file.fingerprint) refuse_ledger_of_other_job();
     saw_it_run = saw_it_run || !ledger.latest().ended();
     if (!ledger.latest().ended()) continue;
     // This launch was asked to clear that outcome, so it must not report it as its own.

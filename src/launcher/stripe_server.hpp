@@ -5,7 +5,7 @@
 
 #include <thread>
 
-#include "launcher/prepare.hpp"
+#include "launcher/prepared_job.hpp"
 #include "launcher/stripe_reader.hpp"
 #include "protocol/registers.hpp"
 #include "storage/store/store_reader.hpp"

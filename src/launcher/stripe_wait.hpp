@@ -4,7 +4,7 @@
 
 #include "job/lease_keeper.hpp"
 #include "launcher/output_files.hpp"
-#include "launcher/prepare.hpp"
+#include "launcher/prepared_job.hpp"
 
 namespace bw {
 

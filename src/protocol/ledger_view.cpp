@@ -18,7 +18,7 @@ void LedgerView::learn(Record record, Notes notes) {
   if (record.version <= record_.version) return note(std::move(notes));
   if (record.fingerprint != context_.settings.fingerprint) {
     return context_.host.refuse(
-        {OutcomeKind::bad_input,
+        {OutcomeKind::other_job,
          "the ledger belongs to a job with another program, plan, input or secret"});
   }
   if (record.has_second_plan && !context_.settings.has_second_plan)

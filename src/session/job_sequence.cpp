@@ -3,6 +3,8 @@
 #include <fmt/format.h>
 #include <unistd.h>
 
+#include <blockwork/detail/refusals.hpp>
+
 #include "job/stop_signals.hpp"
 #include "launcher/delivery.hpp"
 #include "launcher/gate.hpp"
@@ -444,7 +446,7 @@ void JobSequence::wait_for_leader(Hash identity, bool has_run) {
 SavedResult JobSequence::read_result(Hash identity) const {
   SavedResult saved = node_.result_of(job_);
   if (saved.identity != identity) {
-    throw BadInput(fmt::format(
+    throw detail::OtherJob(fmt::format(
         "job {} in {} had another program, plan, arguments or input; restore them, or start again "
         "in another directory. A program that now skips a finished job can do so there too, and "
         "loses nothing",

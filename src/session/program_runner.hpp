@@ -5,9 +5,15 @@
 
 #include "protocol/session/agent.hpp"
 #include "session/fork_server.hpp"
-#include "session/pool_machine.hpp"
 
 namespace bw::session {
+
+struct MachineOptions {
+  std::string listen = "127.0.0.1";
+  std::string store;  // empty to keep its replicas in the pool's directory
+  int processes = 0;
+  int machines_on_host = 1;  // which share its cores and memory
+};
 
 class ProgramRunner final : public AgentHost {
  public:

@@ -44,3 +44,11 @@ def test_python_has_no_circle_of_imports(tmp_path, text, allowed):
     done = subprocess.run([CHECK, tmp_path], capture_output=True, text=True)
     assert (done.returncode == 0) == allowed
     assert ("_a imports _b" in done.stderr) != allowed
+
+
+def test_the_launcher_has_no_circle_of_includes(tmp_path):
+    (folder := tmp_path / "src/launcher").mkdir(parents=True)
+    (folder / "a.cpp").write_text('#include "launcher/a.hpp"\n#include "launcher/b.hpp"\n')
+    assert subprocess.run([CHECK, tmp_path]).returncode == 0
+    (folder / "b.cpp").write_text('#include "launcher/a.hpp"\n')
+    assert "launcher/a includes launcher/b" in subprocess.run([CHECK, tmp_path], capture_output=True, text=True).stderr

@@ -21,7 +21,7 @@ from ._block import Answer, Merged, Outbox, PlanContext, RoutedOutbox, takes_blo
 from .._reading._description import Adjacency
 from .._fingerprint._digest import Digest, as_input
 from .._reading._dimensions import joined_lessons, names_of
-from .._errors import BadInput, JobFailed, warn
+from .._errors import BadInput, warn
 from ._grid import Grid, Neighbors, Windows, neighbors_named
 from .._reading._job_input import JobInput, LastCheck
 from ._output_steps import OutputSteps
@@ -34,19 +34,6 @@ from .._fingerprint._variables import Variables
 
 T = TypeVar("T")
 Callback = TypeVar("Callback", bound=Callable[..., Any])
-
-
-@contextlib.contextmanager
-def _explaining_refusals() -> Iterator[None]:
-    """The engine knows only that two fingerprints differ."""
-    try:
-        yield
-    except (BadInput, JobFailed) as error:
-        if "another program, plan" in str(error):
-            error.args = (f"{error}. The variables that callbacks use count too: if one is meant to differ, make it "
-                          "inside the callback, or name it in job.leave_out_of_fingerprint. If a dict is built from "
-                          "a set, sort the set",)
-        raise
 
 
 @describes_its_steps
@@ -499,8 +486,7 @@ class Job(StatisticsSteps, OutputSteps, AlgorithmSteps, SlidingSteps):
             rest = _identity.hash_of_code(), job_input.identity, self._identity, _identity.seed_of_hash(named)
             identity = repr((values, stamps, rest))
             loose = loose_values and _engine.LooseIdentity(repr((loose_values, rest)), rereadable)
-            with _explaining_refusals():
-                return self._launch(run_options, identity, loose, times, rereadable, is_closed, job_input, live, finish)
+            return self._launch(run_options, identity, loose, times, rereadable, is_closed, job_input, live, finish)
 
     def _is_closed(self, inputs: list[Any], digest: Digest) -> bool:
         """Whether the fingerprint covers all that decides the answer, by proof or on the author's word."""

@@ -1,0 +1,42 @@
+#pragma once
+
+#include <blockwork/result.hpp>
+
+#include "job/program_dir.hpp"
+#include "launcher/etcd_supervisor/etcd_cluster.hpp"
+#include "launcher/gate.hpp"
+#include "launcher/input_note.hpp"
+#include "protocol/launches.hpp"
+
+namespace bw {
+
+// The program's own last step, which may write files and add notes to the result. It may be null.
+using Finish = std::function<void(Result&)>;
+
+// A job that has passed every check that can be made before any work, with its directory locked.
+struct PreparedJob {
+  JobDir dir;
+  JobFile file;
+  JobSetup setup;
+  std::unique_ptr<EtcdCluster> etcd;
+  InputNote input_note;
+  bool dir_is_new = false;  // we chose it
+  bool resumed = false;
+  bool from_start = false;
+  bool may_be_followed = false;  // see JobPlace
+  bool was_here_before = false;  // the directory already held the job
+  bool runs_again = false;       // in this launcher, since its last result was void
+
+  std::string resume_command(bool drops_commit = false) const {
+    return bw::resume_command(dir, file, drops_commit);
+  }
+
+  bool may_work_on(const Record& record) const {
+    return may_work_for(record.launch, setup.settings.ticket);
+  }
+  [[noreturn]] void refuse_saved_work() const {
+    bw::refuse_saved_work(resume_command(), resume_command(/*drops_commit=*/true));
+  }
+};
+
+}  // namespace bw
