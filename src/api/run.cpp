@@ -163,6 +163,10 @@ void detail::note_written_by_job(const std::string& path) {
   if (JobSequence* const sequence = JobSequence::of_this_process()) sequence->note_written(path);
 }
 
+void detail::end_program(int exit_status) {
+  if (JobInSession::present() != nullptr) JobSequence::of_this_process()->end(exit_status);
+}
+
 bool detail::takes_turns() { return JobSequence::of_this_process() != nullptr; }
 
 std::optional<Bytes> detail::take_turn(std::string_view identity, const Outputs& outputs,

@@ -70,7 +70,7 @@ void ForkServer::start(const Task& task) {
 std::optional<int> ForkServer::exit_status() {
   for (int number = 0; recv(socket_.get(), &number, sizeof number, MSG_DONTWAIT) > 0;) {
     if (child_ != 0) return number;
-    child_ = number;
+    child_ = std::max(-number, 0);  // It may still be the last job's status.
   }
   if (!server_status_) server_status_ = reap(server_);
   return server_status_ ? std::optional(std::max(*server_status_, 1)) : std::nullopt;

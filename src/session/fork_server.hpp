@@ -4,8 +4,9 @@
 // See python/blockwork/_launching/_server.py for the other side.
 //
 // Its standard input is a socket of packets. For each job it is sent one, with a Task's fields and
-// a zero byte between them. It answers with the child's id, and later with its exit status. It
-// reaps the child only when the next job comes, so the id cannot become another's before that.
+// a zero byte between them. It answers with minus the child's id, and later with its exit status,
+// which the child may have sent too. It reaps the child only when the next job comes, so the id
+// cannot become another's before that.
 
 #include "job/pool_dir.hpp"
 

@@ -59,10 +59,14 @@ JobSequence::~JobSequence() {
     return;
   }
   set_present(nullptr);
+  end(exit_status);
+}
+
+void JobSequence::end(int status) {
   if (!is_leader()) return;
   std::fflush(nullptr);  // Whoever sees the ending may read what the program has printed.
   try {
-    if (leadership_->end(exit_status == 0 ? Sequel::ended : Sequel::failed)) note_ending_seen();
+    if (leadership_->end(status == 0 ? Sequel::ended : Sequel::failed)) note_ending_seen();
   } catch (const std::exception& error) {
     say(error.what());
   }

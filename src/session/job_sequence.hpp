@@ -27,7 +27,8 @@ class JobSequence final : public JobInSession {
   static JobSequence* of_this_process();
   explicit JobSequence(Handover handover);
   JobSequence(const JobSequence&) = delete;
-  ~JobSequence();  // tells the others if the program ends here
+  ~JobSequence();        // calls end() as the process exits
+  void end(int status);  // tells the others if the program ends here
 
   // See detail::take_turn. Returns nothing also if the program has ended elsewhere, and then
   // has_ended() is true. There is no `plan` if another process runs the job.

@@ -38,6 +38,7 @@ class Submission {
     const Clock::time_point began_at = Clock::now();
     try {
       while (StopSignals::count() == 0 && step()) {
+        fail_if_stuck();
         progress.show(client_, state_);
         std::this_thread::sleep_for(
             std::clamp<Duration>((Clock::now() - began_at) / 50, 1ms, Timeouts::pool_poll));
@@ -79,6 +80,16 @@ class Submission {
       remove_job(client_.log().job() - jobs_kept);
     }
     return !is_over();
+  }
+
+  void fail_if_stuck() {
+    if (client_.is_answered()) answered_at_ = clock_.now();
+    if (state_ != Client::State::queued || clock_.now() - answered_at_ < Timeouts::launcher_write)
+      return;
+    throw JobFailed(
+        fmt::format("cannot submit the job in {}. If its disk is not full, it is damaged: start a "
+                    "pool in a new directory",
+                    pool_.session().string()));
   }
 
   void cancel() {
@@ -133,6 +144,7 @@ class Submission {
   Client client_;
   Client::State state_ = Client::State::queued;
   WatchedClock clock_;
+  Time answered_at_{};
 };
 
 detail::PoolOutcome run_in(const std::string& cwd, const PoolDir& pool,

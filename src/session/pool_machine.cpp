@@ -9,6 +9,7 @@
 
 #include "job/lease_keeper.hpp"
 #include "launcher/resources.hpp"
+#include "runtime/memory.hpp"
 #include "session/program_runner.hpp"
 
 namespace bw::session {
@@ -58,6 +59,11 @@ void serve_as_machine(const PoolDir& pool, const MachineOptions& options) {
   Waiter waiter(pool);
   const Resources own = own_resources(
       {.machines = options.machines_on_host, .processes = options.processes}, std::nullopt);
+  // OpenBLAS would start a thread for each core of the host in every job, and let them all spin.
+  if (options.machines_on_host > 1) {
+    const int cores = std::max(1, usable_cores() / options.machines_on_host);
+    setenv("OPENBLAS_NUM_THREADS", std::to_string(cores).c_str(), /*replace=*/0);
+  }
   MachineOptions chosen = options;
   chosen.processes = own.workers;
   ProgramRunner runner(pool, chosen);
@@ -72,6 +78,9 @@ void serve_as_machine(const PoolDir& pool, const MachineOptions& options) {
       fmt::print("{}\n", name_of_seat(*agent.seat()));
       flush_standard_output();
     }
+    runner.remove_idle_store();
+    if (storage::is_name_taken(pool.secret()) == false)
+      throw JobFailed(pool.path().string() + " has been deleted, so this machine ends");
     waiter.wait(runner.file_to_watch());
     if (waiter.is_asked_to_leave()) agent.leave();
     if (!waiter.is_asked_to_leave() || runner.is_running()) stayed_at = clock.now();

@@ -68,6 +68,8 @@ void ProgramRunner::launch(Hash hash) {
 }
 
 void ProgramRunner::start(int job, const Bytes& submission) {
+  remove_idle_store();
+  has_store_ = true;
   job_ = job;
   child_ = 0;
   exit_status_.reset();
@@ -88,13 +90,17 @@ bool ProgramRunner::is_running() {
   return !status;
 }
 
-// No program is started twice for one job, so its store is of no more use.
 void ProgramRunner::note_exit(int status) {
   exit_status_ = status;
   if (status != 0 && !kill_at_ && !is_asked_to_leave_) {
     storage::try_replace_file(pool_.file_of(job_, name(), "failed"), std::to_string(status),
                               Durable::no);
   }
+}
+
+// No program is started twice for one job, so its store is of no more use.
+void ProgramRunner::remove_idle_store() {
+  if (!exit_status_ || !std::exchange(has_store_, false)) return;
   std::error_code ignored;
   fs::remove_all(through_held(store()), ignored);
 }

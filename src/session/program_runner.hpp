@@ -18,6 +18,8 @@ struct MachineOptions {
 class ProgramRunner final : public AgentHost {
  public:
   ProgramRunner(const PoolDir& pool, MachineOptions options);
+  ProgramRunner(const ProgramRunner&) = delete;
+  ~ProgramRunner() override { remove_idle_store(); }
   void serve(const Agent& agent) { agent_ = &agent; }
 
   void start(int job, const Bytes& submission) override;
@@ -26,6 +28,7 @@ class ProgramRunner final : public AgentHost {
   void stop(const Verdict& verdict) override;
   void ask_to_leave() override;
 
+  void remove_idle_store();   // It takes time, so it comes after the verdict.
   int file_to_watch() const;  // besides SIGCHLD; or -1
 
  private:
@@ -49,6 +52,7 @@ class ProgramRunner final : public AgentHost {
   pid_t child_ = 0;  // unless the server runs it
   std::optional<int> exit_status_ = 0;
   std::optional<Clock::time_point> kill_at_;
+  bool has_store_ = false;
   bool is_asked_to_leave_ = false;
 };
 

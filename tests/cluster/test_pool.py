@@ -166,3 +166,29 @@ def test_a_damaged_request_is_not_run(jobs):
     open_gate(jobs)
     first.outcome()
     assert second.wait() == 1 and "is damaged" in second.stderr
+
+
+def test_a_damaged_pool_says_so_and_a_deleted_one_ends(jobs):
+    pool = start_pool(jobs, 1)
+    (pool.dir / "session/after-0-1").write_text("rubbish")
+    assert "start a pool in a new directory" in submit(jobs, 1, "drill").outcome(1)["reason"]
+    shutil.rmtree(pool.dir, ignore_errors=True)
+    assert pool.wait() == 1 and "has been deleted" in pool.stderr
+
+
+def test_the_stalled_writer_of_a_cancelled_job_does_not_publish_over_the_next(jobs, monkeypatch):
+    with monkeypatch.context() as faulty:
+        faulty.setenv("LD_PRELOAD", str(BLOCKWORK.parent / "libdraft_faults.so"))
+        faulty.setenv("DRAFT_STOP_AT_SYNC", str(note := jobs.folder / "stopped"))
+        pool = start_pool(jobs)
+    first = submit(jobs, 1, "census --synthetic 4,1,64,96 -o catalog.csv")
+    writer = int(wait_until(lambda: note.is_symlink() and os.readlink(note), "the writer to stop"))
+    agent = next(pid for pid in children(pool.process.pid) if writer in with_descendants(pid))
+    send_signal([agent], signal.SIGSTOP)
+    assert blockwork("pool --cancel --dir", pool.dir).returncode == 0
+    assert "cancelled" in first.outcome(1)["reason"]
+    submit(jobs, 2, "census --synthetic 4,1,64,96 --seed 2 -o catalog.csv").outcome()
+    later = (jobs.folder / "catalog.csv").read_text()
+    send_signal([writer], signal.SIGCONT)
+    wait_until(lambda: writer not in pool.processes(), "the writer to end by itself")
+    assert (jobs.folder / "catalog.csv").read_text() == later

@@ -35,6 +35,9 @@ bool is_for_pool(const RunOptions& options);
 // Has the pool run this very program, and prints what that prints. Returns its exit status.
 int relay_to_pool(const RunOptions& options);
 
+// For a fork server's child, which calls no exit(): tells the other machines that it has ended.
+void end_program(int exit_status);
+
 bool cancel_on_pool(const std::string& dir);  // false if no job was running
 Resources resources_of_pool(const std::string& dir);
 

@@ -92,6 +92,7 @@ def _payload(task: Any, job: Any, is_self_contained: bool) -> bytes:
     from ._freezing import Fingerprint, Freezer  # cloudpickle is imported only when it is needed
 
     freezer = Freezer(job)
+    freezer.file.write(" ".join(sys.modules.keys() & PRELOADED).encode() + b"\n")
     freezer.dump((_search_path(), os.getcwd(), sys.argv if _options._is_script() else [""],
                   time.time() - _identity.age_of_process_seconds()))
     try:

@@ -5,6 +5,7 @@ It loads only installed packages, and runs each job in a child. So no job sees w
 
 import atexit
 import contextlib
+import functools
 import gc
 import hashlib
 import importlib
@@ -16,7 +17,7 @@ import struct
 import sys
 import traceback
 from pathlib import Path
-from typing import Any
+from typing import Any, NoReturn
 
 from .. import _engine
 from .._errors import BadInput, JobFailed
@@ -24,21 +25,31 @@ from .._fingerprint import _code, _identity
 from . import _freezing, _node, _pool, _pool_jobs  # noqa: F401, since most jobs need the last
 
 
-def _warm_up() -> None:
-    for name in _pool.PRELOADED:
-        with contextlib.suppress(ImportError):
-            importlib.import_module(name)
-            _code.version_of(name)
-    if xarray := sys.modules.get("xarray"):
-        xarray.DataArray([0.])
+@functools.cache
+def _warm_up(name: str) -> None:
+    with contextlib.suppress(ImportError):
+        module = importlib.import_module(name)
+        _code.version_of(name)
+        if name == "xarray":
+            module.DataArray([0.])  # which imports Dask
     gc.freeze()  # or each child's first collection would copy all of these pages
+
+
+def _load_what_client_has(payload: bytes) -> None:
+    """No more, since each package makes every fork slower. If the payload cannot be read, the child says so."""
+    with contextlib.suppress(OSError), open(payload, "rb") as file:
+        loaded = file.readline(1000).split()
+        for name in _pool.PRELOADED:
+            if name.encode() in loaded:
+                _warm_up(name)
 
 
 def _run(payload: Path) -> Any:
     contents = payload.read_bytes()
     if hashlib.sha256(memoryview(contents)[:-32]).digest() != contents[-32:]:
         raise JobFailed(f"{payload.resolve()} is damaged; submit the job again")
-    unpickler = pickle.Unpickler(io.BytesIO(contents))
+    (file := io.BytesIO(contents)).readline()
+    unpickler = pickle.Unpickler(file)
     sys.path[:], directory, sys.argv, _identity.start_of_client = unpickler.load()
     importlib.invalidate_caches()
     try:
@@ -46,7 +57,7 @@ def _run(payload: Path) -> Any:
     except OSError as error:
         raise BadInput(f"the pool's machines cannot enter your working directory: {error}") from None
     task, fingerprint = _freezing.thaw(unpickler), _freezing.thaw(unpickler)
-    del contents, unpickler
+    del contents, file, unpickler
     value = task(fingerprint.check)
     return value.load() if _identity.downloads and hasattr(value, "load") else value  # those end with this process
 
@@ -78,6 +89,19 @@ def _become_job(packet: bytes) -> int:
     return status
 
 
+def _end(status: int, agent: socket.socket) -> NoReturn:
+    """The client need not wait while this process is taken down, which takes as long as a small job."""
+    try:
+        with contextlib.suppress(Exception):
+            sys.stdout.flush()
+            sys.stderr.flush()
+        _engine.end_program(status)
+        os.closerange(1, 3)  # NFS shows another host only what was written before that.
+        agent.send(struct.pack("i", status))
+    finally:
+        os._exit(status)
+
+
 def _fork_for(packet: bytes, agent: socket.socket) -> int:
     server = os.getpid()
     if child := os.fork():
@@ -85,25 +109,21 @@ def _fork_for(packet: bytes, agent: socket.socket) -> int:
     status = 1
     try:
         _engine.die_with_parent()
-        agent.detach()
         status = _become_job(packet) if os.getppid() == server else 1
     except BaseException:
         traceback.print_exc()
     finally:
-        with contextlib.suppress(Exception):
-            sys.stdout.flush()
-            sys.stderr.flush()
-        _engine.exit(status)
-    return 0
+        _end(status, agent)
 
 
 def serve() -> None:
-    _warm_up()
-    agent, child = socket.socket(fileno=0), 0
+    agent, child = socket.socket(fileno=os.dup(0)), 0
     while packet := agent.recv(1 << 17):
         if child:
             os.waitpid(child, 0)
-        agent.send(struct.pack("i", child := _fork_for(packet, agent)))
+        _load_what_client_has(packet.split(b"\0")[3])
+        child = _fork_for(packet, agent)
+        agent.send(struct.pack("i", -child))
         ended = os.waitid(os.P_PID, child, os.WEXITED | os.WNOWAIT)
         assert ended is not None
         agent.send(struct.pack("i", ended.si_status + (0 if ended.si_code == os.CLD_EXITED else 128)))

@@ -21,7 +21,8 @@ Client::State Client::submit(Time now) {
   while (true) {
     // It looks at every job on the way, since any of them may be its own unanswered proposal.
     const Answer has_advanced = latest_.advance(now);
-    if (has_advanced == Answer::unanswered) return State::queued;
+    is_answered_ = has_advanced != Answer::unanswered;
+    if (!is_answered_) return State::queued;
     if (latest_.submission() == submission_) break;
     if (has_advanced == Answer::yes) continue;
     JobLog& last = latest_.log();
@@ -29,7 +30,8 @@ Client::State Client::submit(Time now) {
     if ((is_cancelling_ || is_pool_silent_) && !may_yet_land) return State::withdrawn;
     if (!last.verdict()) return State::queued;
     proposed_after_ = last.job();
-    if (last.try_submit(now, submission_) == Answer::unanswered) return State::queued;
+    is_answered_ = last.try_submit(now, submission_) != Answer::unanswered;
+    if (!is_answered_) return State::queued;
   }
   has_seen_life_ = false;  // The last machine may have left just before it could see this job.
   latest_.leave_hint();

@@ -28,6 +28,7 @@ class Client {
   const JobLog& log() const { return latest_.log(); }
   // Whether all machines have fallen silent. If any has been seen alive, the job waits for them.
   bool is_pool_silent() const { return is_pool_silent_; }
+  bool is_answered() const { return is_answered_; }  // by the registers, while it is queued
 
  private:
   void watch_machines(Time now);
@@ -40,6 +41,7 @@ class Client {
   Bytes submission_;
   std::optional<int> proposed_after_;  // the job after which an unanswered proposal may yet land
   std::optional<Time> watched_at_;
+  bool is_answered_ = true;
   bool is_cancelling_ = false;
   bool has_seen_life_ = false;
   bool is_pool_silent_ = false;
