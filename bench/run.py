@@ -37,6 +37,7 @@ def script(name, python=sys.executable):
 BENCHMARKS = {
     "launch": drill.launch, "reference": eddies.reference, "dask": eddies.dask, "memory": eddies.memory,
     "memory-growth": memory.growth, "memory-limit": memory.limited, "spilling": memory.rivals,
+    "pool": script("pool.py", ROOT / "build/venv/bin/python"),
     "full-size": memory.full_size,
     "curvilinear": grids.curvilinear, "labels": grids.labels,
     "thresholds": atlas.thresholds, "atlas": atlas.additions,
