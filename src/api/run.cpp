@@ -1,6 +1,7 @@
 // What Job::run calls: it starts either the job itself or the trials of `--check`.
 
 #include <fmt/format.h>
+#include <unistd.h>
 
 #include <blockwork/detail/earlier_outputs.hpp>
 #include <blockwork/detail/pool.hpp>
@@ -87,9 +88,31 @@ void run_finish(const detail::Plan& plan, const RunOptions& options, const Finis
   take_back();
 }
 
+// A pool's client is shown all that the last leader has printed. If that has taken over, it has
+// said that the result is elsewhere, or has printed one that was not published.
+class PrintedOnPool {
+ public:
+  PrintedOnPool() {
+    if (!Handover::from_environment().pool) return;
+    std::fflush(stdout);
+    bytes_before_ = lseek(STDOUT_FILENO, 0, SEEK_END);
+  }
+
+  bool take_back() const {
+    if (bytes_before_ < 0) return false;
+    std::fflush(stdout);
+    checked(ftruncate(STDOUT_FILENO, bytes_before_), "write a log");
+    return true;
+  }
+
+ private:
+  off_t bytes_before_ = -1;
+};
+
 Result run_in_turn(const detail::Plan& plan, const RunOptions& options, const Finish& finish) {
   std::optional<Result> result;
   bool has_finished_here = false;
+  const PrintedOnPool printed_here;
   // It is shared before the ledger records the delivery, so that no death can come between the two.
   const auto run = [&](const detail::ShareResult& share) {
     const auto finish_and_share = [&](Result& ours) {
@@ -114,7 +137,8 @@ Result run_in_turn(const detail::Plan& plan, const RunOptions& options, const Fi
     Output& output = *plan.outputs[i];  // it has the ledger's summary if it has been checked
     if (!output.is_published(output.summary())) output.set_summary(shared.output_summaries.at(i));
   }
-  if (!has_finished_here) std::fwrite(shared.printed.data(), 1, shared.printed.size(), stdout);
+  if (printed_here.take_back() || !has_finished_here)
+    std::fwrite(shared.printed.data(), 1, shared.printed.size(), stdout);
   write_output(shared.result, nullptr, options);
   return std::move(shared.result);
 }

@@ -325,6 +325,7 @@ std::vector<fs::path> jobs_in(const JobDir& program_dir) {
 
 // A machine that joined at a later job has nothing in its first job's store, so it names the later.
 std::string resume_command(const JobDir& dir, const JobFile& file, bool from_start) {
+  if (Handover::from_environment().pool) return "the same call again";  // It keeps no stores.
   fs::path named = dir.path();
   if (file.node && file.node->is_slurms) named = file.node->jobs_dir;
   if (!file.node && file.position.program_dir == "..") named = named.parent_path();

@@ -1,7 +1,9 @@
 """`bw.connect`: calls and whole jobs give on a pool what they give here."""
 
 import importlib
+import json
 import os
+import signal
 import sys
 import threading
 
@@ -170,3 +172,17 @@ def test_a_script_is_sent_to_the_pool_from_its_command_line(jobs, pool, script):
     """)
     client = jobs.spawn([sys.executable, path, "--pool", pool.dir], pool.dir)
     assert client.wait() == 0 and client.stdout.strip().isdigit(), client.stderr
+
+
+@pytest.mark.long
+def test_another_machine_answers_if_the_one_with_the_result_dies_before_it_has_sent_that(capsys):
+    class Fatal(int):
+        def __reduce__(self):
+            if sys._getframe(1).f_code.co_name == "dump" and not os.path.exists("died"):  # for the client
+                open("died", "w").close()
+                os.kill(os.getpid(), signal.SIGKILL)
+            return type(self), (int(self),)
+
+    job, total = summing(lambda block: Fatal(7), blocks=1)
+    assert job.run(json=True).get(total) == 7 and os.path.exists("died")
+    assert "delivered_by" not in json.loads(capsys.readouterr().out)
