@@ -3,6 +3,7 @@
 #include <regex>
 
 #include "commands.hpp"
+#include "job/ledger_client.hpp"
 #include "launcher/gate.hpp"
 #include "runtime/words.hpp"
 #include "storage/permissions.hpp"
@@ -58,6 +59,10 @@ void describe(CLI::App& app, bw::NodeOptions& node, Texts& texts) {
   app.add_option("--ledger-ca", texts.ca, "for https: the authority's certificate");
   app.add_option("--ledger-cert", texts.certificate, "for https: this client's certificate");
   app.add_option("--ledger-key", texts.private_key, "for https: this client's key");
+  app.add_option("--lasting-copy", node.lasting_copy,
+                 "a shared directory or s3://BUCKET/KEY for a copy of the commits, or none (beside "
+                 "the ledger)")
+      ->each(bw::check_lasting_copy_option);
   app.add_option("--machines", node.machines, "how many to wait for at the start")
       ->required()
       ->transform(whole_number(1, 4096));
@@ -187,6 +192,14 @@ std::optional<bw::Ticket> ticket_for(const bw::NodeOptions& node, const Texts& t
   return may_wait ? std::nullopt : bw::draw_ticket_for(node);
 }
 
+bool began_on_several(const bw::NodeOptions& node) try {
+  if (node.machines > 1) return false;
+  bw::LedgerClient ledger(node.ledger);
+  return ledger.refresh() && ledger.latest().record && ledger.latest().record->began_on_several;
+} catch (const std::runtime_error&) {  // The launcher will say what is wrong with the ledger.
+  return false;
+}
+
 }  // namespace
 
 std::string default_job_name(const std::string& secret_file) {
@@ -216,12 +229,14 @@ int node(const Words& words) {
   };
   // These are checked now, since the program may read them before it launches its job.
   claim(texts.sequence_dir);
-  if (texts.claims_parent) claim(bw::fs::path(node.dir).parent_path());
+  if (texts.claims_parent) node.private_parent = bw::fs::path(node.dir).parent_path();
+  claim(node.private_parent);
   claim(node.dir);
   check_version(bw::JobDir(node.dir));
   claim(node.ledger.dir);
   if (!texts.logs.empty()) link_logs(node, texts.logs);
   node.jobs_dir = whole_path(texts.sequence_dir);
+  node.began_on_several = began_on_several(node);
   const bw::Handover handover{.resumed = texts.resumed,
                               .node = node,
                               .takes_turns = !node.jobs_dir.empty(),

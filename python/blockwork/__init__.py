@@ -6,11 +6,14 @@ import ssl as _ssl  # noqa: F401
 
 from ._plans._block import Answer, Block, Merged, PlanContext, Outbox, RoutedOutbox
 from ._eddies._census import census
+from ._eddies._tracks import tracks
 from ._reading._datasets import Dataset, Variable, open
 from ._engine import Links
 from ._errors import BadInput, JobFailed
 from ._plans._grid import Grid, Windows
 from ._plans._job import Job
+from ._calls._apply import apply
+from ._calls._compute import compute
 from ._calls._label import label
 from ._calls._link import link
 from ._reading._model_grids import CurvilinearGrid, ModelGrid, faces_to_cells
@@ -18,6 +21,7 @@ from ._launching._options import arguments
 from ._launching._pool import Pool, connect
 from ._writing._outputs import Table
 from ._calls._overlap import map_overlap
+from ._calls._measure import measure
 from ._calls._particles import advect
 from ._calls._persistence import persistence
 from ._plans._result import Result
@@ -25,9 +29,10 @@ from ._calls._statistics import histogram, quantile, reduce, top
 
 __all__ = [
     "Answer", "BadInput", "Block", "Grid", "Job", "JobFailed", "Links", "Merged", "PlanContext", "Outbox",
-    "RoutedOutbox", "Result", "Table", "Windows", "arguments", "census",
+    "RoutedOutbox", "Result", "Table", "Windows", "arguments", "census", "tracks",
     "CurvilinearGrid", "ModelGrid", "faces_to_cells",
     "Pool", "connect",
     "Dataset", "Variable", "open",
-    "advect", "histogram", "label", "link", "map_overlap", "persistence", "quantile", "reduce", "top",
+    "advect", "histogram", "label", "link", "map_overlap", "measure", "persistence", "quantile", "reduce", "top",
+    "apply", "compute",
 ]

@@ -14,6 +14,7 @@
 #include "job/printed_text.hpp"
 #include "job/stop_signals.hpp"
 #include "launcher/launch.hpp"
+#include "launcher/leaving.hpp"
 #include "launcher/printing.hpp"
 #include "launcher/second_plan.hpp"
 #include "runtime/system.hpp"
@@ -219,6 +220,9 @@ Result detail::launch(const Plan& plan, const RunOptions& options, const Finish&
       result = takes_turns() ? run_in_turn(plan, options, finish)
                              : run_job(plan, options, finish, check_outputs(plan, options));
     }
+  } catch (const MachineLeft& left) {
+    say(left.what());
+    if (options.json) print_departure();
   } catch (const std::exception& error) {
     if (options.json) print_failure(error.what());
     throw;

@@ -3,7 +3,9 @@
 #include <fmt/format.h>
 
 #include "launcher/stripe_server.hpp"
+#include "protocol/publishing/publisher.hpp"
 #include "storage/ledger/registers.hpp"
+#include "storage/store/run_mark.hpp"
 
 namespace bw {
 namespace {
@@ -13,6 +15,15 @@ std::string holders_of(const Record& record, LogId stripe) {
   for (const MachineId holder : record.outcome->stripes.at(stripe).holders)
     names.push_back(record.view->member(holder).node.name);
   return fmt::format("{}", fmt::join(names, " or "));
+}
+
+std::vector<fs::path> visible_stores_of(const Record& record, LogId stripe) {
+  std::vector<fs::path> stores;
+  for (const MachineId holder : record.outcome->stripes.at(stripe).holders) {
+    const fs::path store = record.view->member(holder).node.store;
+    if (storage::run_of_store(store) == record.run) stores.push_back(store);
+  }
+  return stores;
 }
 
 }  // namespace
@@ -26,6 +37,10 @@ void StripeWait::on_absent(const OutputPiece& piece) {
   const Time now = clock_.now();
   if (std::exchange(awaited_, piece.hash) != piece.hash) awaited_since_ = now;
   if (now - std::max(awaited_since_, looked_at_) < Timeouts::ledger_retry) return;
+  if (job_.setup.lasting.reads_orphaned_stores) {
+    if (auto stores = visible_stores_of(record_, piece.stripe); !stores.empty())
+      outputs_.read_stripe_from(piece.stripe, std::move(stores));
+  }
   if (!registers_)
     registers_ = storage::open_registers(job_.setup.ledger, job_.file.node->share_with);
   const bool has_port = outputs_.set_stripe_holders(find_stripe_holders(record_, registers_.get()));
@@ -38,11 +53,13 @@ void StripeWait::on_absent(const OutputPiece& piece) {
                     holders));
   }
   if (now - awaited_since_ < job_.setup.settings.timeouts.stripe_holders_timeout()) return;
-  throw JobFailed(fmt::format(
+  const std::string why = fmt::format(
       "the job has finished, but a part of its output has not come from {}. To write the output, "
       "run this on all of the job's machines together: {}. If that part is lost, compute the job "
       "again with: {}",
-      holders, job_.resume_command(), job_.resume_command(/*drops_commit=*/true)));
+      holders, job_.resume_command(), job_.resume_command(/*drops_commit=*/true));
+  if (job_.setup.settings.on_loss == OnLoss::redo) throw StripeLost(why);
+  throw JobFailed(why);
 }
 
 }  // namespace bw

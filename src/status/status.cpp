@@ -20,16 +20,9 @@ std::vector<std::string> holders_of_missing(const CoordinatorStatus& coordinator
                                             const Record& record) {
   if (!record.commit || coordinator_status.missing.empty()) return {};
   std::set<std::string> names;
-  const auto add = [&](const Shard& shard) {
-    for (const MachineId holder : shard.holders)
+  for (const Shard* part : missing_parts(coordinator_status, *record.commit)) {
+    for (const MachineId holder : part->holders)
       names.insert(record.view->member(holder).node.name);
-  };
-  if (!coordinator_status.missing_logs.empty()) {
-    for (const LogId log : coordinator_status.missing_logs) add(record.commit->log(log));
-  } else {
-    for (const Shard& shard : record.commit->shards) {
-      if (!intersection(shard.blocks, coordinator_status.missing).empty()) add(shard);
-    }
   }
   return {names.begin(), names.end()};
 }
@@ -56,6 +49,7 @@ void add_status(Status& status, const CoordinatorStatus& coordinator_status, con
     status.state = coordinator_status.state;  // only the record ends a job
   status.progress = coordinator_status.progress;
   status.saving = coordinator_status.saving;
+  status.lasting_trouble = coordinator_status.lasting_trouble;
   status.waiting_for =
       coordinator_status.cannot_write
           ? fmt::format("the ledger to take writes from {}; is it full, or read-only there?",
@@ -79,8 +73,10 @@ void add_status(Status& status, const CoordinatorStatus& coordinator_status, con
         "with "
         "--unchanged; otherwise stop all, and resume them with --from-start";
   }
+  status.grace = coordinator_status.grace;
   status.awaits_word = coordinator_status.awaits_word;
   status.missing = coordinator_status.missing;
+  status.redo_in = coordinator_status.redo_in;
   status.missing_holders = holders_of_missing(coordinator_status, record);
   for (const MachineId silent : coordinator_status.silent) {
     if (silent.value < status.machines.size()) status.machines[silent.value].alive = false;
@@ -184,15 +180,18 @@ Status status_of(const LedgerReading& reading) {
   const Record& record = *reading.record;
   status.coordinator = record.view->coordinator.name;
   status.counters = record.counters;
+  status.lineage = record.lineage.number;
   status.record = record;
   status.quarantines = quarantines_of(record);
   for (const Member& member : record.view->members) {
     std::vector<std::int32_t> pids = {member.node.pid};
     pids.insert(pids.end(), member.worker_group.pids.begin(), member.worker_group.pids.end());
-    status.machines.push_back({member.node.name, member.alive, pids, member.node.store});
+    status.machines.push_back(
+        {member.node.name, member.alive, pids, member.node.store, member.has_left});
   }
   if (record.commit && record.commit->replicated) status.committed_round = record.commit->round;
   if (record.commit) status.round = record.commit->round;
+  if (record.lasting) status.lasting_round = record.lasting->round;
   if (record.view->started()) {  // until a coordinator status says more
     status.state = record.counters.recoveries > 0 ? JobState::recovering : JobState::running;
   }
@@ -251,6 +250,7 @@ Status look_up_status(const JobDir& dir) {
   if (!running || (!answers && !is_locked_out)) status.state = JobState::paused;
   if (!running) status.long_callbacks.clear();
   if (!running) status.waiting_for.clear();
+  if (!running) status.redo_in.reset();
   const bool pids_are_here = !job.node && running && job.host == host_name();
   for (Status::Machine& machine : status.machines) {
     if (!running || (pids_are_here && is_gone(machine.pids.front()))) machine.alive = false;
@@ -294,8 +294,9 @@ std::string as_json(const Status& status) {
     missing.push_back({range.first.value, range.end.value - 1});
   }
   Json machines = Json::array();
-  for (const auto& [name, alive, pids, store] : status.machines) {
+  for (const auto& [name, alive, pids, store, has_left] : status.machines) {
     machines.push_back({{"name", name}, {"alive", alive}, {"pids", pids}, {"store", store}});
+    if (has_left) machines.back()["left"] = true;
   }
   Json quarantined = Json::array();
   for (const auto& [name, reason, failures, seconds] : status.quarantines) {
@@ -328,8 +329,12 @@ std::string as_json(const Status& status) {
       {"unsaved_seconds", std::round(status.unsaved.count() * 10) / 10},
       {"progress", status.progress},
       {"commits", status.counters.commits},
+      {"lineage", status.lineage},
       {"recoveries", status.counters.recoveries},
       {"blocks_moved", status.counters.blocks_moved}};
+  if (status.lasting_round) all["lasting_round"] = status.lasting_round->value;
+  if (!status.lasting_trouble.empty()) all["lasting_trouble"] = status.lasting_trouble;
+  if (status.redo_in) all["redo_in_seconds"] = std::round(status.redo_in->count() * 10) / 10;
   if (!status.waiting_for.empty()) all["waiting_for"] = status.waiting_for;
   if (status.is_program_unfinished) all["program_unfinished"] = true;
   if (!status.no_room.empty()) all["reason"] = status.no_room;
@@ -359,6 +364,8 @@ std::string as_text(const Status& status) {
   line("round", status.round.value);
   line("committed",
        status.committed_round ? std::to_string(status.committed_round->value) : "none");
+  if (status.lasting_round) line("lasting", status.lasting_round->value);
+  if (!status.lasting_trouble.empty()) line("lasting", "lags: " + status.lasting_trouble);
   if (const std::uint64_t rounds = unsaved_rounds(status); rounds > 0) {
     line("unsaved", fmt::format("{} round{}, {:.0f} s of work", rounds, rounds == 1 ? "" : "s",
                                 status.unsaved.count()));
@@ -369,14 +376,18 @@ std::string as_text(const Status& status) {
     line("missing", fmt::format("blocks {}, held by {}", describe(status.missing),
                                 fmt::join(status.missing_holders, ", ")));
   }
+  if (status.redo_in)
+    line("redo", fmt::format("in {:.0f} s, unless a copy returns", status.redo_in->count()));
   for (const Status::Quarantine& one : status.quarantines) line("quarantine", describe(one));
   if (!status.waiting_for.empty()) line("waiting", "for " + status.waiting_for);
   for (const LongCallback& one : status.long_callbacks) line("waiting", describe(one, status));
   const std::string_view survivor = status.running ? "alive" : "ended";
   for (const Status::Machine& machine : status.machines) {
-    line(machine.name,
-         fmt::format("{:<5}  node {}, {} workers, {}", machine.alive ? survivor : "dead",
-                     machine.pids.front(), machine.pids.size() - 1, machine.store));
+    line(machine.name, fmt::format("{:<5}  node {}, {} workers, {}",
+                                   machine.alive      ? survivor
+                                   : machine.has_left ? "left"
+                                                      : "dead",
+                                   machine.pids.front(), machine.pids.size() - 1, machine.store));
   }
   return text;
 }

@@ -12,6 +12,7 @@ struct Status {
     bool alive = false;              // of a job that has ended: it was, at the end
     std::vector<std::int32_t> pids;  // the node's first
     std::string store;
+    bool has_left = false;  // on its notice
   };
 
   struct Quarantine {
@@ -27,13 +28,18 @@ struct Status {
   bool is_program_unfinished = false;  // although this job of it is done
   Round round;
   std::optional<Round> committed_round;
+  std::optional<Round> lasting_round;  // of the commit that is in the lasting place
+  std::string lasting_trouble;
   float progress = 0;
   bool saving = true;
   bool does_commit_count = true;  // see as_shown()
   Seconds unsaved{};              // how much of the run a rollback would repeat
+  Duration grace = Timeouts::default_grace;
   std::string coordinator;
   BlockRanges missing;
   std::vector<std::string> missing_holders;  // the machines that held those blocks' replicas
+  std::optional<Seconds> redo_in;            // until those blocks are computed again
+  std::uint32_t lineage = 0;                 // within which `committed_round` never falls
   std::string waiting_for;                   // if nothing advances
   std::string no_room;                       // why it is paused, unless it is for missing blocks
   bool awaits_word = false;

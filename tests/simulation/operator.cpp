@@ -42,7 +42,7 @@ Machine* find_stand_in(World& world) {
   Machine* sound = nullptr;
   bool is_any_bad = false;
   for (Machine& machine : world.machines) {
-    if (!machine.up()) continue;
+    if (!machine.up() || machine.node()->held()) continue;
     const bool may_work = may_work_for(record->launch, machine.node()->ticket);
     if (may_work && machine.defect == Defect::none) return nullptr;
     is_any_bad |= may_work;
@@ -64,6 +64,14 @@ void Operator::on_status(const CoordinatorStatus& coordinator_status) {
   } else if (!paused_since_) {
     paused_since_ = world_.now();
   }
+}
+
+// A job that says that it will redo is left to do so. But holders that are cut off may keep it from
+// that for as long as the partition lasts.
+bool Operator::leaves_it_to_the_job() const {
+  if (!world_.ledger.coordinator_status()->redo_in) return false;
+  return world_.network.count_partitions() == 0 ||
+         world_.now() < std::max(*calm_since(), *paused_since_) + timeout() + Timeouts::before_redo;
 }
 
 void Operator::on_event(std::string_view event, Machine* machine) {
@@ -92,11 +100,13 @@ void Operator::on_second() {
              stand_in && world_.now() > *calm + timeout()) {
     give_word(*stand_in);
   } else if (paused_since_ && world_.now() > std::max(*calm, pause_counts_from()) + timeout()) {
+    if (leaves_it_to_the_job()) return;
     world_.tell(&Observer::on_stuck, *world_.ledger.coordinator_status());
     if (faults_.repair()) return;
     if (world_.ledger.coordinator_status()->awaits_word)
       return give_word(world_.machines[world_.random.below(world_.machines.size())]);
-    if (!started_over_) start_over();
+    // The first time, the job may have gone back to a lasting copy that is damaged.
+    if (!started_over_ || (went_back_to_copy_ && record->is_commit_lasting())) start_over();
   }
 }
 
@@ -113,6 +123,7 @@ void Operator::start_over() {
   started_over_ = world_.now();
   world_.event("operator:start-over", nullptr);
   Record record = *world_.ledger.record();
+  went_back_to_copy_ = record.lasting && !record.is_commit_lasting();
   record.start_over = StartOver::on_machines_left;
   const std::uint64_t expected_version = record.version++;
   world_.ledger.compare_and_swap(expected_version, to_bytes(record), world_.now());

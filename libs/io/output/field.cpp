@@ -174,6 +174,8 @@ void FieldOutput::chunk_cells(std::int64_t max_cells) { file_->set_chunk_cells(m
 
 void FieldOutput::keep_axes_whole() { file_->keep_axes_whole(); }
 
+void FieldOutput::may_replace_input() { file_->may_replace_input(); }
+
 void FieldOutput::along_loop(const std::string& dimension, std::int64_t iterations,
                              std::int64_t period) {
   if (iterations < 1 || period < 1) {
@@ -197,6 +199,16 @@ void FieldOutput::variable(const std::string& name, std::optional<ElementType> t
   file_->add_variable({name, type, std::move(attributes)});
 }
 
+void FieldOutput::dimension(const std::string& name, std::int64_t length) {
+  file_->add_dimension(name, length);
+}
+
+void FieldOutput::shaped_variable(const std::string& name, std::vector<std::string> dimensions,
+                                  std::vector<std::int64_t> chunk, Attributes attributes) {
+  file_->add_variable(
+      {name, std::nullopt, std::move(attributes), std::move(dimensions), std::move(chunk)});
+}
+
 void FieldOutput::coordinate(const std::string& name, std::vector<std::string> dimensions,
                              ElementType type, Bytes values, Attributes attributes) {
   file_->add_coordinate(
@@ -212,10 +224,13 @@ void FieldOutput::deferred_coordinate(const std::string& name, std::vector<std::
 
 std::shared_ptr<Output> FieldOutput::output() const { return file_; }
 
-std::optional<Links> FieldOutput::links() const { return file_->chunks().links(); }
+std::optional<Links> FieldOutput::links() const {
+  return file_->is_on_grid() ? file_->chunks().links() : std::nullopt;
+}
 
 void FieldOutput::send(std::span<const FieldCells> cells, const Block& block, Outbox<Bytes>* outbox,
                        const EmitPiece& emit) const {
+  BW_REQUIRE(file_->is_on_grid());
   const Box bounds = block.bounds();
   io::check_cells(*file_, cells, bounds);
   const io::ChunkGrid& chunks = file_->chunks();
@@ -246,6 +261,21 @@ void FieldOutput::send(std::span<const FieldCells> cells, const Block& block, Ou
   for (std::uint32_t variable = 0; variable < cells.size(); ++variable) {
     if (cells[variable].background == nullptr) continue;
     io::send_sparse(variable, cells[variable], bounds, chunks, outbox, emitter);
+  }
+  emitter.flush();
+}
+
+void FieldOutput::send(std::span<const WholeChunk> chunks, const Block&, Outbox<Bytes>*,
+                       const EmitPiece& emit) const {
+  BW_REQUIRE(!file_->is_on_grid());
+  io::ChunkEmitter emitter(*file_, 0, emit);
+  for (const WholeChunk& chunk : chunks) {
+    const io::FieldFile::Variable& variable = file_->variables().at(chunk.variable);
+    io::check_type(file_->destination(), variable.name, chunk.type);
+    if (std::ssize(chunk.values) != io::product(variable.chunk) * chunk.type.bytes) {
+      throw std::logic_error(fmt::format("a chunk of {} has the wrong size", variable.name));
+    }
+    emitter.add(chunk.variable, {chunk.type, {}}, chunk.number, chunk.values);
   }
   emitter.flush();
 }

@@ -63,14 +63,29 @@ void NodeProcess::save_soon() {
   run([this] { node_->save_soon(); });
 }
 
+void NodeProcess::on_notice() {
+  run([this] { node_->on_notice(); });
+}
+
 Time NodeProcess::now() { return machine.clock(); }
+Duration NodeProcess::calendar_time() { return world_.now(); }
 std::uint64_t NodeProcess::random() { return world_.random.next(); }
+std::uint64_t NodeProcess::take_arrived_bytes() { return machine.slow_link > 0 ? 60'000 : 0; }
+
 Congestion NodeProcess::take_measured_congestion() {
   const Duration rtt = std::exchange(machine.measured_rtt, {});
   return {static_cast<std::uint32_t>(rtt / 1ms), rtt > 0s};
 }
 
 Store& NodeProcess::store() { return machine.disk; }
+
+LastingPlace* NodeProcess::lasting_place(RunId /*run*/) {
+  return world_.settings.has_lasting_place ? &lasting_ : nullptr;
+}
+
+OrphanedStores* NodeProcess::orphaned_stores() {
+  return world_.hardware.store_sight != StoreSight::none ? &lasting_ : nullptr;
+}
 
 void NodeProcess::note(Event event, const std::string& detail) {
   world_.tell(&Observer::on_note, *this, event, detail);
@@ -94,6 +109,9 @@ Connection& NodeProcess::connection_to(const Address& node, Lane lane) {
 }
 
 void NodeProcess::send(const Address& node, Lane lane, NodeMessage message) {
+  const auto* pong = std::get_if<Pong>(&message);
+  if (pong != nullptr && !pong->padding.empty() && world_.machine_named(node.host).slow_link > 0)
+    return;
   const std::size_t bytes = put_on_wire(world_.hardware, message);
   connection_to(node, lane)
       .send(bytes, [this, for_writer = Writer::is_writers(node),

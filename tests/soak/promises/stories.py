@@ -120,7 +120,7 @@ class Operator:
         for folder in [*(machine.dir for machine in self.machines), self.folder / "operator/1"]:
             wipe(folder)
         name = f"again{time.time_ns()}"
-        self.cluster.node_options = ["--job", name]
+        self.cluster.node_options = ["--job", name, "--lasting-copy", "none"]
         if self.plan["ledger"] == "dir":
             self.cluster.ledger = self.folder / "server" / name
 
@@ -248,7 +248,7 @@ def edited_output(it):
     it.step("after the user edited the output", is_kept=digests(it.output.parent) == before)
 
 
-@story()
+@story(options=["--commit", "2", "--on-loss", "wait"])
 def lost_for_good(it):
     """All disks but one are lost. The job must pause until it is told to begin again."""
     it.start()
