@@ -9,12 +9,12 @@
 #include <thread>
 
 #include "commands.hpp"
+#include "job/sequence_dir.hpp"
 #include "job/stop_signals.hpp"
 #include "launcher/delivery.hpp"
 #include "launcher/gate.hpp"
 #include "launcher/printing.hpp"
 #include "launcher/resumption.hpp"
-#include "launcher/sequence_dir.hpp"
 #include "protocol/timeouts.hpp"
 #include "runtime/words.hpp"
 #include "slurm_dir.hpp"
@@ -27,7 +27,6 @@ namespace {
 
 using namespace std::chrono_literals;
 namespace fs = bw::fs;
-using Fate = bw::SequenceDir::Fate;
 
 struct Request {
   std::string dir;
@@ -83,7 +82,7 @@ class Allocation {
     is_requeued_ = SlurmRun::current().is_requeue_of(last.run);
     if (is_requeued_ && !handover_.resume_dir.empty()) unsetenv(bw::unchanged_variable);
     LastCall{SlurmRun::current(), repeats_success_}.write(dir_);
-    for (int i = sequence_.latest_job(); i >= 1; --i) sequence_.forget_leaders(i);
+    sequence_.forget_leaders();
   }
 
   // Returns nothing if the call is to begin again in another directory: this one has turned out to
@@ -222,7 +221,7 @@ class Allocation {
 
   void end_waiting_machines() const {
     try {
-      sequence_.set(std::max(job_, 1), Fate::ended);
+      sequence_.end(std::max(job_, 1));
     } catch (const bw::JobFailed&) {  // NOLINT(bugprone-empty-catch): Slurm ends them instead
     }
   }
@@ -302,13 +301,8 @@ class Allocation {
     const fs::path stores =
         request_.store.empty() ? dir_.path() / "stores" : fs::path(request_.store);
     const int processes = request_.processes > 0 ? request_.processes : step.node.cores;
-    Words words = bw::split(
-        fmt::format("srun --no-kill --kill-on-bad-exit=0 --nodes=1 --ntasks=1 --ntasks-per-node=1 "
-                    "--whole --cpu-bind=none --mpi=none --export=ALL --input=none --nodelist={}",
-                    step.node.name),
-        ' ');
-    // This command may itself be a step, as in a shell of `srun --pty`, which has the cores.
-    if (std::getenv("SLURM_STEP_ID") != nullptr) words.emplace_back("--overlap");
+    Words words = srun_on(step.node);
+    words.emplace_back("--input=none");
     words.insert(words.end(),
                  {self_, "node", "--name", step.machine, "--listen", step.node.address,
                   "--machines", std::to_string(steps_.size()), "--processes",
@@ -366,7 +360,7 @@ class Allocation {
     const std::string leader = sequence_.leader(job_);
     const auto step = std::ranges::find(steps_, leader, &Step::machine);
     if (step == steps_.end()) return result_holders(record);
-    const bool was_killed = step->exit_status.value_or(0) != 0 && !sequence_.has(job_, Fate::ended);
+    const bool was_killed = step->exit_status.value_or(0) != 0 && !sequence_.has_ended(job_);
     return was_killed && sequence_.has_result(job_) ? Words() : Words{step->machine};
   }
 
@@ -418,9 +412,8 @@ class Allocation {
   }
 
   bool is_refused_by_gate(const Step& step) const {
-    if (step.exit_status != 2) return false;
-    const std::string errors = bw::read_file(output(step, "err")).value_or("");
-    return errors.find(bw::words_of_the_gate) != std::string::npos;
+    return step.exit_status == 2 && bw::read_file(bw::mark_of_refused_work(dir_, step.machine)) ==
+                                        std::to_string(launch_.value);
   }
 
   int relay(const Step& step, const bw::Status& status) {

@@ -18,6 +18,7 @@ from ._calls._label import label
 from ._calls._link import link
 from ._reading._model_grids import CurvilinearGrid, ModelGrid, faces_to_cells
 from ._launching._options import arguments
+from ._launching._pool import Pool, connect
 from ._writing._outputs import Table
 from ._calls._overlap import map_overlap
 from ._calls._measure import measure
@@ -30,6 +31,7 @@ __all__ = [
     "Answer", "BadInput", "Block", "Grid", "Job", "JobFailed", "Links", "Merged", "PlanContext", "Outbox",
     "RoutedOutbox", "Result", "Table", "Windows", "arguments", "census", "tracks",
     "CurvilinearGrid", "ModelGrid", "faces_to_cells",
+    "Pool", "connect",
     "Dataset", "Variable", "open",
     "advect", "histogram", "label", "link", "map_overlap", "measure", "persistence", "quantile", "reduce", "top",
     "apply", "compute",

@@ -619,7 +619,7 @@ ARGUMENTS = {
 }
 # These change no answer; or they are the census, which is a command, and the functions that start no job.
 WITHOUT_STEPS = {"block_memory", "leave_out_of_fingerprint", "like", "name_steps", "placement_hints", "record_settings",
-                 "run", "self_contained", "slide", "arguments", "census", "faces_to_cells", "open"}
+                 "run", "self_contained", "slide", "arguments", "census", "connect", "faces_to_cells", "open"}
 
 
 def test_every_argument_of_every_step_has_a_case():
