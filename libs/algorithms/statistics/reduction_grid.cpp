@@ -109,6 +109,9 @@ class GridChooser {
     if (most_groups_in_a_chunk() > std::max(groups_.count / 8, 1)) return false;
     if (recipe_.has_ranks())
       return can_hold(cells_ / along_kept_axes(shape_) / length * largest_group());
+    // Plain input can be divided along the kept axes at no cost, which is as good for a small
+    // result.
+    if (boundaries_.empty() && partial_bytes() < cells_ / min_cells_per_partial_byte) return false;
     const std::int64_t units = groups_.count * along_kept_axes(chunks_);
     return 4 * units >= 3 * divide_up(units, needed_) * needed_;
   }
