@@ -14,6 +14,7 @@ from ._plans._job import Job
 from ._calls._apply import apply
 from ._calls._compute import compute
 from ._calls._label import label
+from ._calls._link import link
 from ._reading._model_grids import CurvilinearGrid, ModelGrid, faces_to_cells
 from ._launching._options import arguments
 from ._writing._outputs import Table
@@ -29,6 +30,6 @@ __all__ = [
     "RoutedOutbox", "Result", "Table", "Windows", "arguments", "census",
     "CurvilinearGrid", "ModelGrid", "faces_to_cells",
     "Dataset", "Variable", "open",
-    "advect", "histogram", "label", "map_overlap", "measure", "persistence", "quantile", "reduce", "top",
+    "advect", "histogram", "label", "link", "map_overlap", "measure", "persistence", "quantile", "reduce", "top",
     "apply", "compute",
 ]
