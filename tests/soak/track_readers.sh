@@ -14,7 +14,7 @@ if [ -z "${PET_PYTHON:-}" ]; then
 fi
 if [ -z "${CF_PYTHON:-}" ]; then
   /usr/bin/python3 -m venv cf
-  cf/bin/pip install --quiet cfdm clouddrift
+  cf/bin/pip install --quiet 'cfdm<1.13' clouddrift  # 1.13 downloads CF's standard names as it reads
 fi
 PYTHONPATH=$here/../cluster /usr/bin/python3 -c '
 from oceans import swirls
