@@ -2,7 +2,7 @@
 
 // The launcher's part in the lasting copy (protocol/lasting/README.md).
 
-#include "launcher/prepare.hpp"
+#include "launcher/prepared_job.hpp"
 
 namespace bw {
 
