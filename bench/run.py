@@ -9,6 +9,7 @@ import subprocess
 import sys
 
 import analyses
+import append
 import atlas
 import baseline
 import census_speed
@@ -27,6 +28,7 @@ import output
 import reading
 import sliding
 import slow_machine
+import trajectories
 import wheel_speed
 from harness import ROOT, SCRATCH
 
@@ -38,9 +40,11 @@ def script(name, python=sys.executable):
 BENCHMARKS = {
     "launch": drill.launch, "reference": eddies.reference, "dask": eddies.dask, "memory": eddies.memory,
     "memory-growth": memory.growth, "memory-limit": memory.limited, "spilling": memory.rivals,
+    "pool": script("pool.py", ROOT / "build/venv/bin/python"),
     "full-size": memory.full_size,
     "curvilinear": grids.curvilinear, "labels": grids.labels,
-    "thresholds": atlas.thresholds, "atlas": atlas.additions,
+    "thresholds": atlas.thresholds, "atlas": atlas.additions, "append": append.one_day,
+    "tracks": trajectories.run,
     "death": eddies.death, "even": drill.even, "hot": drill.hot, "commits": drill.commits,
     "all-reduce": drill.all_reduce, "commit-cost": commit_cost.compare,
     "recovery": drill.recovery, "merges": script("merges.py"), "python": script("python_stencil.py"),
@@ -57,6 +61,7 @@ BENCHMARKS = {
     "label": labelling.compare, "analyses": analyses.compare,
     "persistence": script("persistence.py", ROOT / "build/venv/bin/python"),
     "tables": script("tables.py", ROOT / "build/venv/bin/python"),
+    "tasks": script("tasks.py", ROOT / "build/venv/bin/python"),
     "wheel": wheel_speed.compare,
     "baseline": baseline.compare}
 

@@ -1,8 +1,10 @@
 // What Job::run calls: it starts either the job itself or the trials of `--check`.
 
 #include <fmt/format.h>
+#include <unistd.h>
 
 #include <blockwork/detail/earlier_outputs.hpp>
+#include <blockwork/detail/pool.hpp>
 #include <blockwork/detail/publisher_role.hpp>
 #include <filesystem>
 #include <map>
@@ -11,12 +13,12 @@
 #include "job/failed_start.hpp"
 #include "job/printed_text.hpp"
 #include "job/stop_signals.hpp"
-#include "launcher/job_sequence.hpp"
 #include "launcher/launch.hpp"
 #include "launcher/leaving.hpp"
 #include "launcher/printing.hpp"
 #include "launcher/second_plan.hpp"
 #include "runtime/system.hpp"
+#include "session/job_sequence.hpp"
 
 namespace bw {
 namespace {
@@ -87,16 +89,39 @@ void run_finish(const detail::Plan& plan, const RunOptions& options, const Finis
   take_back();
 }
 
+// A pool's client is shown all that the last leader has printed. If that has taken over, it has
+// said that the result is elsewhere, or has printed one that was not published.
+class PrintedOnPool {
+ public:
+  PrintedOnPool() {
+    if (!Handover::from_environment().pool) return;
+    std::fflush(stdout);
+    bytes_before_ = lseek(STDOUT_FILENO, 0, SEEK_END);
+  }
+
+  bool take_back() const {
+    if (bytes_before_ < 0) return false;
+    std::fflush(stdout);
+    checked(ftruncate(STDOUT_FILENO, bytes_before_), "write a log");
+    return true;
+  }
+
+ private:
+  off_t bytes_before_ = -1;
+};
+
 Result run_in_turn(const detail::Plan& plan, const RunOptions& options, const Finish& finish) {
   std::optional<Result> result;
   bool has_finished_here = false;
+  const PrintedOnPool printed_here;
   // It is shared before the ledger records the delivery, so that no death can come between the two.
   const auto run = [&](const detail::ShareResult& share) {
     const auto finish_and_share = [&](Result& ours) {
       has_finished_here = true;
-      // Slurm's command relays what one machine has printed in one call, so each must print it all.
+      // Slurm's command and a pool relay what one machine has printed, so each must print it all.
+      const Handover handover = Handover::from_environment();
       std::optional<PrintedText> printed;
-      if (finish && Handover::from_environment().node->is_slurms) printed.emplace();
+      if (finish && (handover.node->is_slurms || handover.pool)) printed.emplace();
       if (finish) finish(ours);
       SharedResult shared{ours, {}, printed ? printed->take() : ""};
       for (const auto& one : plan.outputs) shared.output_summaries.push_back(one->summary());
@@ -113,9 +138,31 @@ Result run_in_turn(const detail::Plan& plan, const RunOptions& options, const Fi
     Output& output = *plan.outputs[i];  // it has the ledger's summary if it has been checked
     if (!output.is_published(output.summary())) output.set_summary(shared.output_summaries.at(i));
   }
-  if (!has_finished_here) std::fwrite(shared.printed.data(), 1, shared.printed.size(), stdout);
+  if (printed_here.take_back() || !has_finished_here)
+    std::fwrite(shared.printed.data(), 1, shared.printed.size(), stdout);
   write_output(shared.result, nullptr, options);
   return std::move(shared.result);
+}
+
+// A compiled job cannot be sent, so the pool runs the whole program again, and this process ends as
+// that does. A machine may join at any time and run it anew, which only a closed job allows.
+void leave_to_pool_if_asked(const detail::Plan& plan, const RunOptions& options) {
+  static std::atomic<bool> has_launched = false;
+  const bool is_first = !has_launched.exchange(true);
+  const bool is_client = detail::is_for_pool(options);
+  if (!plan.is_closed && (is_client || Handover::from_environment().pool)) {
+    throw BadInput(
+        "this job runs code that its fingerprint may not cover, and a pool's machines do not see "
+        "what was set in this process. If it takes nothing from elsewhere, say so with "
+        "job.self_contained(), or self_contained=True in a call of the library");
+  }
+  if (!is_client) return;
+  if (!is_first || options.command.empty()) {
+    throw BadInput(
+        "a pool runs a compiled program as a whole, so give --pool on its command line, and pass "
+        "the options from RunOptions::parse to all of its jobs");
+  }
+  std::exit(detail::relay_to_pool(options));
 }
 
 }  // namespace
@@ -141,6 +188,10 @@ void detail::note_written_by_job(const std::string& path) {
   if (JobSequence* const sequence = JobSequence::of_this_process()) sequence->note_written(path);
 }
 
+void detail::end_program(int exit_status) {
+  if (JobInSession::present() != nullptr) JobSequence::of_this_process()->end(exit_status);
+}
+
 bool detail::takes_turns() { return JobSequence::of_this_process() != nullptr; }
 
 std::optional<Bytes> detail::take_turn(std::string_view identity, const Outputs& outputs,
@@ -155,6 +206,7 @@ Result detail::launch(const Plan& plan, const RunOptions& options, const Finish&
   occupy_standard_files();
   options.warn_of_misspellings();
   if (options.command.empty()) StopSignals::forget();  // a notebook's next cell is a new request
+  leave_to_pool_if_asked(plan, options);
   std::optional<Result> result;
   try {
     if (const Launch& second = launch_of_second_plan()) {

@@ -36,6 +36,11 @@ def test_a_first_job_is_short(name):
     assert len((ROOT / "examples" / name).read_text().splitlines()) <= 25
 
 
+def test_the_paper_is_short():
+    """eddy_atlas.py runs it."""
+    assert len((ROOT / "examples/eddy_atlas/paper.py").read_text().splitlines()) <= 20
+
+
 def test_the_tutorial(tmp_path):
     """A block of code whose first line names a file is that file. Blocks of `sh` are run."""
     environment = os.environ | {

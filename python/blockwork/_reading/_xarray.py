@@ -23,7 +23,7 @@ from . import _urls, _versions
 from ._dask import ComputedByDask, Translator
 from .._errors import BadInput
 from .._fingerprint._identity import is_url, normalised, paths_of_leaf, stacks_under
-from ._lazy import NOT_RECOGNISED, LazyArray, Picked, View, require
+from ._lazy import NOT_RECOGNISED, LazyArray, Picked, View, is_stored, require
 from ._replaced import OPEN_AGAIN, ReplacementCheck, refuse_replaced_by_xarray
 from ._retries import repeated
 from ._stamps import Coordinate, name_if_remote, unwrapped, without_secrets
@@ -129,6 +129,7 @@ class Files:
         self._misread: dict[int, str] = {}  # why, for those of them that their own library cannot read rightly
         self._views: dict[Any, tuple[Any, LazyArray | None]] = {}
         self._computed: dict[str, dict[tuple, np.ndarray]] = {}  # see Translator
+        self.is_read_once = False  # likewise
         self._watch, self._script = Watch(lists_remote=True), os.getpid()
 
     def add(self, sources: Sequence[Any]) -> None:
@@ -212,7 +213,7 @@ class Files:
             return None, ()
         translator = Translator(data, self._view_of_stack, {}, self.reading)
         whole = translator.selection(data.name)
-        return whole if isinstance(whole, (View, Picked)) else None, translator.slices()
+        return whole if is_stored(whole) else None, translator.slices()
 
     def _path_if_replaced(self, variable: Any, stack: list[Any], check: Callable[[], ReplacementCheck]) -> str | None:
         def is_replaced() -> bool:
@@ -286,7 +287,8 @@ class Files:
             return None
         with contextlib.suppress(*NOT_RECOGNISED):
             if hasattr(data, "dask"):
-                return Translator(data, self._view_of_stack, self._computed, self.reading).lazy_array()
+                return Translator(data, self._view_of_stack, self._computed, self.reading,
+                                  self.is_read_once).lazy_array()
             view = self._view_of_stack(data)
             return view if view.shape == data.shape else None
         return None
