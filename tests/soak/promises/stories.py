@@ -248,9 +248,10 @@ def edited_output(it):
     it.step("after the user edited the output", is_kept=digests(it.output.parent) == before)
 
 
-@story(options=["--commit", "2", "--on-loss", "wait"])
+@story()
 def lost_for_good(it):
     """All disks but one are lost. The job must pause until it is told to begin again."""
+    it.cluster.program = [*it.cluster.program, "--on-loss", "wait"]
     it.start()
     it.until_committed(2)
     it.fault("empty_disk", machines=len(it.machines) - 1)
