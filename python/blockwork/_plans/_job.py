@@ -10,9 +10,10 @@ import numpy as np
 
 from .. import _engine
 from .._fingerprint import _closed, _identity
-from .._launching import _node, _notebook, _options
+from .._launching import _node, _notebook, _options, _recipes
 from .._reading import _input
 from .._workers import _forking, _pickling, _state
+from .._writing._outputs import Table
 from . import _fields, _ghosts, _merging, _sources
 from ._algorithm_steps import AlgorithmSteps
 from .._fingerprint._arguments import describes_its_steps
@@ -20,7 +21,7 @@ from ._block import Answer, Merged, Outbox, PlanContext, RoutedOutbox, takes_blo
 from .._reading._description import Adjacency
 from .._fingerprint._digest import Digest, as_input
 from .._reading._dimensions import joined_lessons, names_of
-from .._errors import BadInput, JobFailed, warn
+from .._errors import BadInput, warn
 from ._grid import Grid, Neighbors, Windows, neighbors_named
 from .._reading._job_input import JobInput, LastCheck
 from ._output_steps import OutputSteps
@@ -35,19 +36,6 @@ T = TypeVar("T")
 Callback = TypeVar("Callback", bound=Callable[..., Any])
 
 
-@contextlib.contextmanager
-def _explaining_refusals() -> Iterator[None]:
-    """The engine knows only that two fingerprints differ."""
-    try:
-        yield
-    except (BadInput, JobFailed) as error:
-        if "another program, plan" in str(error):
-            error.args = (f"{error}. The variables that callbacks use count too: if one is meant to differ, make it "
-                          "inside the callback, or name it in job.leave_out_of_fingerprint. If a dict is built from "
-                          "a set, sort the set",)
-        raise
-
-
 @describes_its_steps
 class Job(StatisticsSteps, OutputSteps, AlgorithmSteps, SlidingSteps):
     """A plan over blocks that each hold a state: declare the steps in order, then call `run`.
@@ -59,6 +47,7 @@ class Job(StatisticsSteps, OutputSteps, AlgorithmSteps, SlidingSteps):
     variables that are set before `run`. Each may take a `Block` as one more, last, argument.
     """
 
+    @_recipes.remade
     def __init__(self, cells: int | Sequence[int] | Mapping[Any, int] = (),
                  blocks: int | Sequence[int] = (),
                  ghost: int | Sequence[int] = (), periodic: Sequence[bool] | str | Iterable[str] = (),
@@ -67,6 +56,7 @@ class Job(StatisticsSteps, OutputSteps, AlgorithmSteps, SlidingSteps):
         self.grid = Grid(cells, blocks, ghost, periodic, boundaries, dims, windows)
         self._plan = _engine.Job(self.grid._decomposition)
         self._variables = Variables(self.grid)
+        self._history = _recipes.History()
         self._generators = Generators()
         self._calls: list[tuple] = []  # of its steps, with their arguments
         self._identity: list[str] = []  # what steps derive from the cells and coordinates of their arguments
@@ -467,6 +457,12 @@ class Job(StatisticsSteps, OutputSteps, AlgorithmSteps, SlidingSteps):
             raise BadInput("loops and conditions need `with`, as in `with job.repeat(3):`")
         self.grid._dimensions.check_labels()
         run_options = _options.run_options(self._options | options)
+        if _engine.is_for_pool(run_options):
+            from .._launching import _pool_jobs  # cloudpickle is imported only when it is needed
+
+            return _pool_jobs.run(self, finish, self._options | options, run_options)
+        for table in self._history.arguments_of_type(Table):
+            table._rows_from_pool = None
         _node.claim()
         inputs = list({id(one): one for one in [*self._inputs, *self._sources]}.values())
         named = self._variables.values()
@@ -490,11 +486,12 @@ class Job(StatisticsSteps, OutputSteps, AlgorithmSteps, SlidingSteps):
             rest = _identity.hash_of_code(), job_input.identity, self._identity, _identity.seed_of_hash(named)
             identity = repr((values, stamps, rest))
             loose = loose_values and _engine.LooseIdentity(repr((loose_values, rest)), rereadable)
-            with _explaining_refusals():
-                return self._launch(run_options, identity, loose, times, rereadable, is_closed, job_input, live, finish)
+            return self._launch(run_options, identity, loose, times, rereadable, is_closed, job_input, live, finish)
 
     def _is_closed(self, inputs: list[Any], digest: Digest) -> bool:
         """Whether the fingerprint covers all that decides the answer, by proof or on the author's word."""
+        if self._is_self_contained and _identity.start_of_client is not None:
+            return True  # All machines of a pool have their variables from the same bytes, and nothing is resumed.
         if digest.uncompared:
             if self._is_self_contained:
                 warn("the job is said to be self-contained, but its fingerprint cannot cover "
