@@ -8,6 +8,7 @@ cluster is up, whereas Blockwork starts its workers in each call. Dask runs both
 each core, and a task is judged against the better of those. Memory is the peak of all the processes together.
 """
 import argparse
+import asyncio
 import contextlib
 import importlib
 import multiprocessing
@@ -20,11 +21,12 @@ import sys
 import tempfile
 import time
 import warnings
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Any
 
 import dask
+import distributed
 import psutil
 from harness import ROOT, SCRATCH, expect, family
 
@@ -38,7 +40,7 @@ LIBRARIES = "flox.xarray", "gcm_filters", "scipy.fft", "scipy.ndimage", "scipy.s
 def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("words", nargs="*", help="run only the tasks whose titles have one of these")
-    parser.add_argument("--rows", type=int, default=360, help="of a map, which has twice as many columns (360)")
+    parser.add_argument("--rows", type=int, default=280, help="of a map, which has twice as many columns (280)")
     parser.add_argument("--days", type=int, default=730, help="(730)")
     parser.add_argument("--days-per-chunk", type=int, default=1, help="of the stores (1)")
     parser.add_argument("--cores", type=int, default=min(16, len(os.sched_getaffinity(0))), help="(16)")
@@ -77,19 +79,34 @@ def in_a_process(function: Callable, *arguments: Any) -> int:
     return int(peak) >> 20
 
 
+@contextlib.contextmanager
+def cluster(cores: int) -> Iterator[None]:
+    """Its workers share their libraries, as Blockwork's do. They are forked before any thread is started, since Dask's
+    own way of forking them may deadlock."""
+    async def work() -> None:
+        async with distributed.Worker(addresses.get(), nthreads=1, memory_limit=0, host="127.0.0.1",
+                                      dashboard_address="127.0.0.1:0") as worker:
+            await worker.finished()
+
+    context = multiprocessing.get_context("fork")
+    addresses: Any = context.SimpleQueue()
+    workers = [context.Process(target=lambda: asyncio.run(work()), daemon=True) for _ in range(cores)]
+    for worker in workers:
+        worker.start()
+    with distributed.Client(n_workers=0, host="127.0.0.1", dashboard_address="127.0.0.1:0") as client:
+        for _ in workers:
+            addresses.put(client.scheduler.address)
+        client.wait_for_workers(cores, timeout=60)
+        yield
+
+
 def run(task: str, side: str, folder: Path, cores: int) -> None:
     os.sched_setaffinity(0, sorted(os.sched_getaffinity(0))[:cores])  # the parent may watch from the others
     os.chdir(folder)
-    os.dup2(os.open("log", os.O_WRONLY | os.O_CREAT), 2)
+    os.dup2(os.open("log", os.O_WRONLY | os.O_CREAT, 0o644), 2)
     sys.stderr = sys.stdout  # so that an exception still shows
     sys.argv[1:] = [f"--processes={cores}"]
-    with contextlib.ExitStack() as stack:
-        if side == "distributed":
-            from dask.distributed import Client
-
-            dask.config.set({"distributed.worker.multiprocessing-method": "fork"})  # which saves time and memory
-            stack.enter_context(Client(n_workers=cores, threads_per_worker=1, memory_limit=None, dashboard_address=None,
-                                       silence_logs=50))
+    with cluster(cores) if side == "distributed" else contextlib.nullcontext():
         exec(tasks.PREAMBLE, names := {"__name__": "task"})
         used, start = over_family(lambda process: sum(process.cpu_times()[:4])), time.monotonic()
         exec(tasks.TASKS[task]["blockwork" if side == "blockwork" else "xarray"], names)
