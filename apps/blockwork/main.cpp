@@ -1,12 +1,14 @@
 #include <fmt/format.h>
 
 #include <blockwork/blockwork.hpp>
+#include <blockwork/detail/pool.hpp>
 #include <map>
 
 #include "census/census.hpp"
 #include "commands.hpp"
 #include "drill/drill.hpp"
 #include "runtime/system.hpp"
+#include "tracks/command.hpp"
 
 namespace {
 
@@ -14,6 +16,7 @@ constexpr const char* usage = R"(Usage: blockwork COMMAND ...   (each has --help
        blockwork --version
 
   census    find the eddies in NetCDF files of currents
+  tracks    sort a catalog of eddies into trajectories
   synth     write a made-up field of currents
   drill     a self-checking load, to prove and measure a cluster
   status    how a job is going
@@ -23,11 +26,18 @@ constexpr const char* usage = R"(Usage: blockwork COMMAND ...   (each has --help
   plan      how a merge would be scheduled, and its rivals, without running it
   node      run one machine's share of a job
   slurm     run a job on every node of a Slurm allocation
+  pool      start machines that wait for jobs, as from a notebook
   secret    make the secret that a job's nodes share
 )";
 
 int run_job(int argc, char** argv, int (*job)(bw::RunOptions)) {
   bw::RunOptions options = bw::RunOptions::parse(argc, argv);
+  const auto asks_for_help = [](const std::string& word) {
+    return word == "--help" || word == "-h";
+  };
+  // This spares the client the inspection of the input.
+  if (bw::detail::is_for_pool(options) && std::ranges::none_of(options.arguments, asks_for_help))
+    return bw::detail::relay_to_pool(options);
   options.arguments.erase(options.arguments.begin());  // the command's name
   return job(std::move(options));
 }
@@ -35,6 +45,7 @@ int run_job(int argc, char** argv, int (*job)(bw::RunOptions)) {
 int dispatch(int argc, char** argv) {
   const std::map<std::string, std::function<int(const command::Words&)>> commands = {
       {"census", [&](auto&) { return run_job(argc, argv, census::main); }},
+      {"tracks", [&](auto&) { return run_job(argc, argv, tracks::main); }},
       {"drill", [&](auto&) { return run_job(argc, argv, drill::main); }},
       {"synth", census::synth_main},
       {"status", command::status},
@@ -44,6 +55,7 @@ int dispatch(int argc, char** argv) {
       {"plan", command::plan},
       {"node", command::node},
       {"slurm", command::slurm},
+      {"pool", command::pool},
       {"secret", command::secret},
   };
   if (argc < 2) {

@@ -9,26 +9,24 @@
 #include <thread>
 
 #include "commands.hpp"
+#include "job/sequence_dir.hpp"
 #include "job/stop_signals.hpp"
 #include "launcher/delivery.hpp"
 #include "launcher/gate.hpp"
 #include "launcher/printing.hpp"
 #include "launcher/resumption.hpp"
-#include "launcher/sequence_dir.hpp"
 #include "protocol/timeouts.hpp"
 #include "runtime/words.hpp"
 #include "slurm_dir.hpp"
 #include "status/health_news.hpp"
 #include "step_outputs.hpp"
 #include "storage/permissions.hpp"
-#include "storage/store/run_mark.hpp"
 
 namespace command {
 namespace {
 
 using namespace std::chrono_literals;
 namespace fs = bw::fs;
-using Fate = bw::SequenceDir::Fate;
 
 struct Request {
   std::string dir;
@@ -84,7 +82,7 @@ class Allocation {
     is_requeued_ = SlurmRun::current().is_requeue_of(last.run);
     if (is_requeued_ && !handover_.resume_dir.empty()) unsetenv(bw::unchanged_variable);
     LastCall{SlurmRun::current(), repeats_success_}.write(dir_);
-    for (int i = sequence_.latest_job(); i >= 1; --i) sequence_.forget_leaders(i);
+    sequence_.forget_leaders();
   }
 
   // Returns nothing if the call is to begin again in another directory: this one has turned out to
@@ -92,6 +90,7 @@ class Allocation {
   std::optional<int> run(bool may_pass_over) {
     const bw::StopSignals signals;
     bw::say("the job's directory is " + dir_.path().string());
+    if (resumed_) give_result_a_node(read_ledger());
     // A machine that started sooner would wait for the result's holder, and then give it up.
     if (resumed_ && is_done_elsewhere(read_ledger())) end_waiting_machines();
     ledger_.reset();  // with its threads, since each step is forked
@@ -128,7 +127,8 @@ class Allocation {
       if (const Step* refused = refused_holder(status)) return relay(*refused, status);
       show(status);
       if (bw::StopSignals::count() == 0) continue;
-      if (!deadline) deadline = bw::Clock::now() + bw::Timeouts::grace_to_save - 1s;
+      if (!deadline)
+        deadline = bw::Clock::now() + bw::Timeouts{.grace = status.grace}.grace_for_launcher();
       ask_to_save(status);
       if (bw::StopSignals::count() > 1 || bw::Clock::now() > *deadline || have_members_left(status))
         stop(status);
@@ -166,27 +166,17 @@ class Allocation {
       job = describe_job(command);
       job.ledger = first_ledger_;
     }
-    if (const int stores = request_.store.empty() ? count_stores(job.machines) : 0;
-        std::cmp_less(steps_.size(), stores)) {
-      throw bw::BadInput(fmt::format("this job has {0} stores: ask for {0} nodes", stores));
-    }
     job.machines = static_cast<int>(steps_.size());
     dir_.write(job);
     if (is_asked && handover_.from_start) start_again();
   }
 
-  // The last call may have had more nodes than ever took part, as when it was refused.
-  int count_stores(int machines) const {
-    const auto is_used = [&](const std::string& machine) {
-      const bw::JobDir first(dir_.path() / "stores" / machine);
-      for (int job = 1; job <= sequence_.latest_job(); ++job) {
-        const bw::JobDir own(job == 1 ? first.path() : first.later_job(job));
-        if (bw::storage::run_of_store(own.store(machine))) return true;
-      }
-      return false;
-    };
-    while (machines > 0 && !is_used(fmt::format("m{}", machines - 1))) --machines;
-    return machines;
+  // With fewer nodes than before, none may have the number of a store that holds the result.
+  void give_result_a_node(const bw::LedgerReading& ledger) {
+    if (!request_.store.empty() || !ledger.ended() || !ledger.record->is_done()) return;
+    const Words holders = result_holders(*ledger.record);
+    if (std::ranges::find_first_of(steps_, holders, {}, &Step::machine) == steps_.end())
+      steps_.back().machine = holders.front();
   }
 
   // A ledger that does not answer may well have a job.
@@ -231,7 +221,7 @@ class Allocation {
 
   void end_waiting_machines() const {
     try {
-      sequence_.set(std::max(job_, 1), Fate::ended);
+      sequence_.end(std::max(job_, 1));
     } catch (const bw::JobFailed&) {  // NOLINT(bugprone-empty-catch): Slurm ends them instead
     }
   }
@@ -275,7 +265,7 @@ class Allocation {
       return record.view->find(step.machine).has_value();
     };
     if (std::ranges::any_of(steps_, is_holder)) return false;
-    return std::ranges::none_of(steps_, is_member) ||
+    return (std::ranges::none_of(steps_, is_member) && !record.lasting) ||
            !bw::may_go_back_to_commit(record, sequence_.ledger_of(job_, first_ledger_),
                                       request_.share_with);
   }
@@ -311,13 +301,8 @@ class Allocation {
     const fs::path stores =
         request_.store.empty() ? dir_.path() / "stores" : fs::path(request_.store);
     const int processes = request_.processes > 0 ? request_.processes : step.node.cores;
-    Words words = bw::split(
-        fmt::format("srun --no-kill --kill-on-bad-exit=0 --nodes=1 --ntasks=1 --ntasks-per-node=1 "
-                    "--whole --cpu-bind=none --mpi=none --export=ALL --input=none --nodelist={}",
-                    step.node.name),
-        ' ');
-    // This command may itself be a step, as in a shell of `srun --pty`, which has the cores.
-    if (std::getenv("SLURM_STEP_ID") != nullptr) words.emplace_back("--overlap");
+    Words words = srun_on(step.node);
+    words.emplace_back("--input=none");
     words.insert(words.end(),
                  {self_, "node", "--name", step.machine, "--listen", step.node.address,
                   "--machines", std::to_string(steps_.size()), "--processes",
@@ -375,7 +360,7 @@ class Allocation {
     const std::string leader = sequence_.leader(job_);
     const auto step = std::ranges::find(steps_, leader, &Step::machine);
     if (step == steps_.end()) return result_holders(record);
-    const bool was_killed = step->exit_status.value_or(0) != 0 && !sequence_.has(job_, Fate::ended);
+    const bool was_killed = step->exit_status.value_or(0) != 0 && !sequence_.has_ended(job_);
     return was_killed && sequence_.has_result(job_) ? Words() : Words{step->machine};
   }
 
@@ -427,9 +412,8 @@ class Allocation {
   }
 
   bool is_refused_by_gate(const Step& step) const {
-    if (step.exit_status != 2) return false;
-    const std::string errors = bw::read_file(output(step, "err")).value_or("");
-    return errors.find(bw::words_of_the_gate) != std::string::npos;
+    return step.exit_status == 2 && bw::read_file(bw::mark_of_refused_work(dir_, step.machine)) ==
+                                        std::to_string(launch_.value);
   }
 
   int relay(const Step& step, const bw::Status& status) {
@@ -522,9 +506,11 @@ class Allocation {
 
   [[noreturn]] void stop(const bw::Status& status) const {
     const std::string why = fmt::format(
-        "stopped by a signal, with {} committed; continue, in an allocation of {} nodes, with: {}",
+        "stopped by a signal, with {} committed; continue, in {}, with: {}",
         status.committed_round ? fmt::format("round {}", status.committed_round->value) : "nothing",
-        request_.store.empty() ? std::to_string(steps_.size()) : "the same",
+        request_.store.empty() || (status.record && status.record->is_commit_lasting())
+            ? "any allocation"
+            : "an allocation of the same nodes",
         bw::command_on(sequence_.has_begun() ? "resume" : "resume --from-start", dir_.path()));
     fail(why);
   }

@@ -1,12 +1,14 @@
 #pragma once
 
 #include "protocol/coordinator/commit_planner.hpp"
+#include "protocol/coordinator/departures.hpp"
 #include "protocol/coordinator/membership_policy.hpp"
 #include "protocol/coordinator/move_planner.hpp"
 #include "protocol/coordinator/recovery_planner.hpp"
 #include "protocol/coordinator/reply_sender.hpp"
 #include "protocol/coordinator/result_collector.hpp"
 #include "protocol/coordinator/schedule_chooser.hpp"
+#include "protocol/coordinator/speed_judge.hpp"
 #include "protocol/coordinator/status_publisher.hpp"
 #include "protocol/ledger_view.hpp"
 #include "protocol/segments/dealer.hpp"
@@ -29,18 +31,24 @@ class Coordinator {
   void on_pong(const Pong& pong);
   void tick();
 
+  // Whether it has proposed to pass its role to that node.
+  bool has_named(NodeInstanceId successor) const { return successor_ == successor; }
+
  private:
   void decide();
+  void observe_losses(const ClusterSnapshot& cluster);
   void deal(const ClusterSnapshot& cluster);
   std::optional<Record> next_record(const ClusterSnapshot& cluster);
   std::optional<Record> commit(const ClusterSnapshot& cluster);
   std::optional<Record> change_epoch(const ClusterSnapshot& cluster);
   std::optional<Record> evict_straggler(const ClusterSnapshot& cluster);
+  Departures departures(const ClusterSnapshot& cluster) const;
   Burdens burdens_after(const ClusterSnapshot& cluster, const EpochChange& change) const;
   void publish_status(const ClusterSnapshot& cluster);
 
   const Record& record() const { return ledger_.record(); }
   bool is_small() const { return failure_detector_.peers().size() <= Settings().relay_width; }
+  bool is_saving() const;
   bool is_running() const { return record().view->started() && !recovery_.is_paused(); }
 
   NodeContext& context_;
@@ -48,17 +56,22 @@ class Coordinator {
   RecordVersions versions_;
   bool has_news_ = false;  // news has come since the last decision
   Time decided_at_{};
+  std::optional<NodeInstanceId> successor_;
 
   FailureDetector failure_detector_;
   LinkMonitor links_;
   Standings standings_;
+  SpeedJudge link_speeds_{context_, standings_, &SpeedReports::link};
+  SpeedJudge disk_speeds_{context_, standings_, &SpeedReports::disk};
   HealthMonitor health_;
   MembershipPolicy membership_;
+  LossPolicy losses_;
   RecoveryPlanner recovery_;
   ReplicaPlanner replicas_;
   OutputDriver output_;
   CheckpointDriver checkpoints_;
   CommitPlanner commits_;
+  CopyPlanner copies_{context_, record()};
   MovePlanner moves_;
   ScheduleChooser schedules_;
   ResultCollector result_;

@@ -18,15 +18,22 @@ enum class Event : std::uint8_t {
   move_by_replay,  // A slow machine is evicted, and its blocks are replayed.
   pause,           // Some blocks have no live replica.
   unpause,
+  redo,  // The job gives up on those blocks, and goes back to an earlier commit or to its input.
+  reinstate,   // Their holders have returned, and the job takes up the commit that it had given up.
   no_room,     // The job pauses because no store takes its result.
   checkpoint,  // The round of a checkpoint is announced.
   checkpoint_dropped,
   commit,
-  repair,       // The record lists more holders for the last commit.
-  schedule,     // A schedule is chosen for a merge.
-  round,        // Every block has finished one of the first rounds.
-  result_made,  // Every part of the result has been made, and waits for its replicas.
+  repair,        // The record lists more holders for the last commit.
+  lasting_copy,  // A commit is wholly in the lasting place.
+  lasting_lags,  // The lasting place fails, or is slow.
+  schedule,      // A schedule is chosen for a merge.
+  round,         // Every block has finished one of the first rounds.
+  result_made,   // Every part of the result has been made, and waits for its replicas.
+  handover,      // The coordinator passes its role to another machine.
+  may_stop,      // The job does not go on, and those that leave have saved all that they can.
   quarantine,
+  slow_io,    // A machine's link or disk is far slower than the others'.
   release,    // A quarantine ends.
   duplicate,  // Idle machines make another attempt at a segment.
 
@@ -35,7 +42,10 @@ enum class Event : std::uint8_t {
   takeover,  // This node becomes the coordinator.
   takeover_with_votes,
   outsider,        // This node cannot reach the coordinator, and adds its address to the record.
+  holder_sign,     // This node holds what the job is paused for, and says so in the record.
   rejoin,          // This machine was evicted, and starts new workers.
+  notice,          // This machine is to be taken away.
+  left,            // The job goes on without it.
   worker_ended,    // A worker process has died or stopped.
   worker_stopped,  // A worker no longer runs at all, as after SIGSTOP.
   worker_blocked,  // A worker is blocked outside any callback.
@@ -50,6 +60,7 @@ enum class Event : std::uint8_t {
   replica_damaged,
   blob_damaged,  // A blob from another machine did not match its checksum.
   transfer_timeout,
+  retrieval,       // This machine fetches what no live machine holds.
   output_writer,   // This machine is to write the output files.
   stripe,          // This machine is to keep a stripe of the output.
   output_damaged,  // This machine's replica of the output is incomplete.

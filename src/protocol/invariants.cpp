@@ -9,7 +9,16 @@
 namespace bw {
 namespace {
 
+bool is_new_lineage(const Record& before, const Record& next) {
+  return next.lineage.number != before.lineage.number;
+}
+
+bool is_same(const std::shared_ptr<const Commit>& one, const std::shared_ptr<const Commit>& other) {
+  return one && other && one->generation == other->generation;
+}
+
 bool is_new_commit(const Record& before, const Record& next) {
+  if (is_new_lineage(before, next)) return false;
   return next.commit && (!before.commit || before.commit->generation != next.commit->generation);
 }
 
@@ -18,8 +27,20 @@ std::size_t count_holders(const Shard& shard) {
 }
 
 bool committed_round_never_falls(const Record& before, const Record& next) {
-  if (!before.commit || before.start_over) return true;
+  if (!before.commit || is_new_lineage(before, next)) return true;
   return next.commit && next.commit->round >= before.commit->round;
+}
+
+// No block keeps what it has computed in the old lineage.
+bool begins_lineage_from_one_commit(const Record& before, const Record& next) {
+  return next.view != before.view && next.view->rolled_back == next.view->epoch &&
+         (!next.commit || is_same(next.commit, before.lasting) ||
+          is_same(next.commit, before.set_aside));
+}
+
+bool sets_aside_only_what_is_ahead(const Record& before, const Record& next) {
+  return !next.set_aside || ((next.launch == before.launch) &&
+                             (!next.commit || next.commit->round < next.set_aside->round));
 }
 
 // The plan state counts as one more block.
@@ -43,6 +64,22 @@ bool has_enough_holders(const Commit& commit, const View& view) {
          std::ranges::all_of(commit.stripes, is_replicated, &Stripes::value_type::second);
 }
 
+bool lasting_commit_is_of_this_history(const Record& record) {
+  return !record.lasting ||
+         (record.commit && record.lasting->generation <= record.commit->generation &&
+          record.lasting->round <= record.commit->round);
+}
+
+// The sweeper relies on this: see lasting/sweeper.hpp.
+bool copies_follow_each_other(const Record& before, const Record& next) {
+  if (!next.lasting || next.lasting == before.lasting) return true;
+  const LastingCopy& copy = next.lasting->copy;
+  const auto is_copied = [&](const Shard* part) { return copy.indexes.contains(part->manifest); };
+  return std::ranges::all_of(next.lasting->parts(), is_copied) && copy.began_in <= before.version &&
+         (!before.lasting || (before.lasting->copy.began_in < copy.began_in &&
+                              before.lasting->generation <= next.lasting->generation));
+}
+
 bool counters_rise_with_each_change(const Record& before, const Record& next) {
   const bool is_new_view = next.view != before.view;
   if (next.view->epoch != before.view->epoch + (is_new_view ? 1 : 0)) return false;
@@ -57,6 +94,21 @@ bool admits_an_incarnation_once(const View& before, const View& next) {
   };
   return std::ranges::mismatch(before.members, next.members, may_follow).in1 ==
          before.members.end();
+}
+
+// A machine leaves only if each part of the commit that lists it also lists a live member.
+bool leaves_no_last_replica(const Record& before, const Record& next) {
+  const auto leaves = [&](MachineId one) {
+    return next.view->member(one).has_left && !before.view->member(one).has_left;
+  };
+  const auto is_alive = [&](MachineId one) { return next.view->member(one).alive; };
+  const auto is_safe = [&](const Shard* shard) {
+    return std::ranges::none_of(shard->holders, leaves) ||
+           std::ranges::any_of(shard->holders, is_alive);
+  };
+  return !next.commit || (std::ranges::all_of(next.commit->logs(), is_safe) &&
+                          std::ranges::all_of(next.commit->shards,
+                                              [&](const Shard& one) { return is_safe(&one); }));
 }
 
 bool places_each_block_on_a_live_worker(const View& view, std::uint32_t block_count) {
@@ -118,7 +170,11 @@ void require_valid_successor(const Record& before, const Record& next, std::uint
   if (!before.view) return;
   BW_REQUIRE(!before.outcome && next.run == before.run);
   BW_REQUIRE(committed_round_never_falls(before, next));
+  if (is_new_lineage(before, next)) BW_REQUIRE(begins_lineage_from_one_commit(before, next));
+  BW_REQUIRE(sets_aside_only_what_is_ahead(before, next));
   BW_REQUIRE(counters_rise_with_each_change(before, next));
+  BW_REQUIRE(lasting_commit_is_of_this_history(next));
+  BW_REQUIRE(copies_follow_each_other(before, next));
   BW_REQUIRE(keeps_every_schedule(before, next));
   BW_REQUIRE(keeps_no_work_of_another_launch(before, next));
   if (is_new_commit(before, next)) {
@@ -128,6 +184,7 @@ void require_valid_successor(const Record& before, const Record& next, std::uint
   }
   if (next.view != before.view) {
     BW_REQUIRE(admits_an_incarnation_once(*before.view, *next.view));
+    BW_REQUIRE(leaves_no_last_replica(before, next));
     BW_REQUIRE(places_each_block_on_a_live_worker(*next.view, block_count));
     BW_REQUIRE(places_blocks_only_in_the_launch(next));
     BW_REQUIRE(waits_only_if_none_may_work(next));

@@ -34,6 +34,11 @@ std::vector<const Member*> View::sample() const {
 
 std::size_t View::count_alive() const { return std::ranges::count(members, true, &Member::alive); }
 
+bool View::has_left(NodeInstanceId node) const {
+  return std::ranges::any_of(
+      members, [&](const Member& one) { return one.has_left && one.node.instance == node; });
+}
+
 const Shard& Commit::log(LogId id) const {
   static const Shard empty;
   if (id == main_log) return output;
@@ -44,6 +49,12 @@ std::vector<const Shard*> Commit::logs() const {
   std::vector<const Shard*> all;
   if (output.manifest != Hash()) all.push_back(&output);
   for (const auto& [id, stripe] : stripes) all.push_back(&stripe);
+  return all;
+}
+
+std::vector<const Shard*> Commit::parts() const {
+  std::vector<const Shard*> all = logs();
+  for (const Shard& shard : shards) all.push_back(&shard);
   return all;
 }
 
@@ -71,12 +82,19 @@ void validate(const Record& record) {
   if (record.commit) std::ranges::for_each(record.commit->shards, check_shard);
   if (record.commit) check_shard(record.commit->output);
   if (record.outcome) check_shard(record.outcome->log);
+  if (record.set_aside) {
+    for (const Shard* part : record.set_aside->parts()) check_shard(*part);
+  }
   const auto check_stripes = [&](const Stripes& stripes) {
     check(!stripes.contains(main_log));
     for (const auto& [id, stripe] : stripes) check_shard(stripe);
   };
   if (record.commit) check_stripes(record.commit->stripes);
   if (record.outcome) check_stripes(record.outcome->stripes);
+  for (const Shard* part : record.lasting ? record.lasting->parts() : std::vector<const Shard*>()) {
+    check_shard(*part);
+    check(record.commit && record.lasting->copy.indexes.contains(part->manifest));
+  }
   for (const Incident& incident : record.health.incidents) check(incident.site.has_value());
   for (const auto& [machine, history] : record.health.machines) {
     check(history.last.site || history.last.kind != Incident::Kind::hung);
@@ -87,6 +105,17 @@ Record decode_record(const Bytes& bytes) {
   auto record = from_bytes<Record>(bytes);
   validate(record);
   return record;
+}
+
+std::vector<const Shard*> missing_parts(const CoordinatorStatus& status, const Commit& commit) {
+  std::vector<const Shard*> parts;
+  parts.reserve(status.missing_logs.size());
+  for (const LogId log : status.missing_logs) parts.push_back(&commit.log(log));
+  if (!parts.empty()) return parts;
+  for (const Shard& shard : commit.shards) {
+    if (!intersection(shard.blocks, status.missing).empty()) parts.push_back(&shard);
+  }
+  return parts;
 }
 
 }  // namespace bw

@@ -61,6 +61,7 @@ ProgressDisplay::ProgressDisplay(const detail::Plan& plan, const JobDir& dir)
     : plan_(plan), dir_(dir), style_(style_for(plan)) {}
 
 ProgressDisplay::Style ProgressDisplay::style_for(const detail::Plan& plan) {
+  if (Handover::from_environment().pool) return Style::none;
   if (plan.on_progress) return Style::hook;
   // Set only by bw.census, which reads the command's progress to show it in a notebook. It is off
   // because people cannot read it. It has no gain to measure, and no journal entry.
@@ -79,6 +80,7 @@ void ProgressDisplay::announce(std::string_view line) {
 
 void ProgressDisplay::show(const Status& status, const Completion& completion,
                            const detail::InputCounters& input) {
+  if (style_ == Style::none) return;
   if (health_news_.is_awaiting_retry(status, Clock::now())) return;
   if (status.state != JobState::failed) announce_changes(status);
   advance(status, completion);
@@ -104,12 +106,18 @@ void ProgressDisplay::announce_changes(const Status& status) {
   }
   for (const Status::Machine& machine : status.machines) {
     if (!machine.alive && lost_.insert(machine.name).second) {
-      announce(fmt::format("lost touch with {}", machine.name));
+      announce(machine.has_left ? machine.name + " has left" : "lost touch with " + machine.name);
     } else if (machine.alive && lost_.erase(machine.name) > 0) {
       announce(fmt::format("{} is back", machine.name));
     }
   }
   for (const std::string& line : health_news_.take(status)) announce(line);
+  if (shown_.record && status.lineage > shown_.lineage) {
+    const auto& commit = status.record->commit;
+    announce(commit ? fmt::format("the job goes on from round {}, the latest that is wholly there",
+                                  commit->round.value)
+                    : "the job has given up its commit, and loads its input again");
+  }
   if (status.counters.recoveries > shown_.counters.recoveries) {
     announce(fmt::format("recovery {}: {} blocks moved", status.counters.recoveries,
                          status.counters.blocks_moved - shown_.counters.blocks_moved));
@@ -128,12 +136,17 @@ void ProgressDisplay::announce_pause(const Status& status) {
   announce(fmt::format("paused: no live copy of blocks {}, which were held by {}",
                        describe(status.missing), fmt::join(status.missing_holders, ", ")));
   for (const BlockRange& range : status.missing | std::views::take(max_places)) {
-    if (range.end.value > plan_.decomposition.block_count()) continue;
+    if (plan_.steps.empty() || range.end.value > plan_.decomposition.block_count()) continue;
     announce(fmt::format("  blocks {} lie in cells {} of the grid", describe({range}),
                          where(plan_.decomposition, range)));
   }
-  announce("the job goes on when a copy returns; or, to load the input again: " +
-           command_on("restart", dir_.path()));
+  const std::string otherwise =
+      status.redo_in
+          ? fmt::format("if none has in {:.0f} s, it computes them again. To do that now",
+                        status.redo_in->count())
+          : "or, to load the input again";
+  announce(fmt::format("the job goes on when a copy returns; {}: {}", otherwise,
+                       command_on("restart", dir_.path())));
 }
 
 void ProgressDisplay::advance(const Status& status, const Completion& completion) {
@@ -146,6 +159,7 @@ void ProgressDisplay::advance(const Status& status, const Completion& completion
 
 std::string ProgressDisplay::details(const Status& status, const Completion& completion,
                                      const detail::InputCounters& input) const {
+  if (plan_.steps.empty()) return summary(status);  // A pool's client knows only the ledger.
   const bool is_running = status.state == JobState::running;
   std::string text = is_running ? "" : summary(status);
   if (is_running)

@@ -1,4 +1,4 @@
-file(GLOB sources CONFIGURE_DEPENDS *.cpp world/*.cpp jobs/*.cpp checkers/*.cpp publishing/*.cpp)
+file(GLOB sources CONFIGURE_DEPENDS *.cpp world/*.cpp jobs/*.cpp checkers/*.cpp publishing/*.cpp session/*.cpp)
 list(FILTER sources EXCLUDE REGEX "/main\\.cpp$")
 add_library(simulator OBJECT ${sources})
 target_include_directories(simulator PUBLIC ${CMAKE_CURRENT_SOURCE_DIR})
@@ -20,12 +20,16 @@ target_link_libraries(simulation_stories PRIVATE stories simulator GTest::gtest_
 set(first_seed_with_windows 1000000000)  # as in scenario.hpp
 set(first_seed_with_a_bad_machine 500000000)
 set(first_seed_with_output 5000000000)
+set(first_seed_with_notices 49000000000)
 set(first_seed_with_spilling 250000000)
+set(first_seed_with_a_lasting_copy_and_output 15000000000)
+set(first_seed_with_bursts_and_output 45000000000)
 set(first_seed_with_stripes_and_output 55000000000)
 set(first_seed_with_stripes_and_everything 65937500000)
 set(first_seed_with_launches 90000000000)
 set(first_seed_with_launches_and_everything 95750000000)
 set(first_seed_with_sliding_and_output 75000000000)
+set(first_seed_of_sessions 900000000000)
 set(first_seed_of_publishing 100000000000)
 set(first_seed_with_everything 5750000000)
 set(first_seed_with_timeouts 125000000)
@@ -41,6 +45,9 @@ if(BLOCKWORK_SANITIZE)
   set(bad_machine_campaign --seeds 200)
   set(output_campaign --seeds 300)
   set(stripes_campaign --seeds 300)
+  set(lasting_campaign --seeds 100)
+  set(bursts_campaign --seeds 100)
+  set(notices_campaign --seeds 200)
   set(spilling_campaign --seeds 200)
   set(everything_campaign --seeds 100)
   set(timeouts_campaign --seeds 100)
@@ -57,6 +64,9 @@ else()
   set(bad_machine_campaign --seeds 5000)
   set(output_campaign --seeds 10000 --must-reach ${CMAKE_CURRENT_SOURCE_DIR}/rare_output_paths.txt)
   set(stripes_campaign --seeds 4000 --must-reach ${CMAKE_CURRENT_SOURCE_DIR}/rare_stripe_paths.txt)
+  set(lasting_campaign --seeds 1500 --must-reach ${CMAKE_CURRENT_SOURCE_DIR}/rare_lasting_paths.txt)
+  set(bursts_campaign --seeds 2000 --must-reach ${CMAKE_CURRENT_SOURCE_DIR}/rare_redo_paths.txt)
+  set(notices_campaign --seeds 3000 --must-reach ${CMAKE_CURRENT_SOURCE_DIR}/rare_notice_paths.txt)
   set(spilling_campaign --seeds 4000)
   set(everything_campaign --seeds 2000 --must-reach ${CMAKE_CURRENT_SOURCE_DIR}/rare_spill_paths.txt)
   set(timeouts_campaign --seeds 3000)
@@ -73,6 +83,8 @@ add_test(NAME Simulation.SeedsWithABadMachine
          COMMAND simulate --processes 8 --first ${first_seed_with_a_bad_machine} ${bad_machine_campaign})
 add_test(NAME Simulation.SeedsWithOutput
          COMMAND simulate --processes 8 --first ${first_seed_with_output} ${output_campaign})
+add_test(NAME Simulation.SeedsWithNotices
+         COMMAND simulate --processes 8 --first ${first_seed_with_notices} ${notices_campaign})
 add_test(NAME Simulation.SeedsWithSpilling
          COMMAND simulate --processes 8 --first ${first_seed_with_spilling} ${spilling_campaign})
 add_test(NAME Simulation.SeedsWithEverything
@@ -93,16 +105,33 @@ add_test(NAME Simulation.SeedsWithLaunches
          COMMAND simulate --processes 8 --first ${first_seed_with_launches} ${timeouts_campaign})
 add_test(NAME Simulation.SeedsWithLaunchesAndEverything
          COMMAND simulate --processes 8 --first ${first_seed_with_launches_and_everything} ${partial_campaign})
+add_test(NAME Simulation.SeedsOfSessions
+         COMMAND simulate --processes 8 --first ${first_seed_of_sessions} ${windows_campaign})
 add_test(NAME Simulation.SeedsOfPublishing
          COMMAND simulate --processes 8 --first ${first_seed_of_publishing} ${publishing_campaign})
-set_tests_properties(Simulation.Seeds Simulation.SeedsOfPublishing
+set_tests_properties(Simulation.Seeds Simulation.SeedsOfPublishing Simulation.SeedsOfSessions
                      Simulation.SeedsWithWindows Simulation.SeedsWithABadMachine
-                     Simulation.SeedsWithOutput Simulation.SeedsWithSpilling
+                     Simulation.SeedsWithOutput Simulation.SeedsWithNotices Simulation.SeedsWithSpilling
                      Simulation.SeedsWithEverything Simulation.SeedsWithTimeouts
                      Simulation.SeedsWithEverythingAndTimeouts
                      Simulation.SeedsWithAPartialFault Simulation.SeedsWithAPartialFaultAndOutput
                      Simulation.SeedsWithStripes Simulation.SeedsWithStripesAndEverything
                      Simulation.SeedsWithLaunches Simulation.SeedsWithLaunchesAndEverything
+                     PROPERTIES LABELS simulation PROCESSORS 8 TIMEOUT 1800)
+
+function(add_lasting_seeds name first)
+  add_test(NAME Simulation.SeedsWithALastingCopy${name} COMMAND simulate --processes 8 --first ${first} ${ARGN})
+  set_tests_properties(Simulation.SeedsWithALastingCopy${name} PROPERTIES LABELS simulation PROCESSORS 8 TIMEOUT 1800)
+endfunction()
+add_lasting_seeds("" ${first_seed_with_a_lasting_copy_and_output} ${lasting_campaign})
+add_lasting_seeds(ThatSlide 25000000000 ${other_sliding_campaign})
+add_lasting_seeds(AndEverything 35937500000 ${other_sliding_campaign})
+
+add_test(NAME Simulation.SeedsWithBursts
+         COMMAND simulate --processes 8 --first ${first_seed_with_bursts_and_output} ${bursts_campaign})
+add_test(NAME Simulation.SeedsWithBurstsAndEverything
+         COMMAND simulate --processes 8 --first 45937500000 ${other_sliding_campaign})
+set_tests_properties(Simulation.SeedsWithBursts Simulation.SeedsWithBurstsAndEverything
                      PROPERTIES LABELS simulation PROCESSORS 8 TIMEOUT 1800)
 
 function(add_sliding_seeds name first)
@@ -115,7 +144,7 @@ add_sliding_seeds(WithEverything 75937500000 ${other_sliding_campaign})
 add_sliding_seeds(WithLaunches 85000000000 ${other_sliding_campaign})
 
 # These take a minute or more on one core, at least under a sanitizer. Their cost makes ctest start them first.
-set(long_stories Scale.*:Detection.Among1000*:BadMachine.NoneIsSuspected*:Simulation.ASeedReplays*:Joining.AStale*:Promise.AJobFinishesWithRoundTrips*)
+set(long_stories Progress.TheLargestOfAny*:Scale.*:Detection.Among1000*:BadMachine.NoneIsSuspected*:Simulation.ASeedReplays*:Joining.AStale*:Promise.AJobFinishesWithRoundTrips*)
 gtest_discover_tests(simulation_stories DISCOVERY_MODE PRE_TEST TEST_FILTER ${long_stories}-${left_out}
                      PROPERTIES LABELS simulation TIMEOUT 1800 COST 100)
 gtest_discover_tests(simulation_stories DISCOVERY_MODE PRE_TEST TEST_FILTER *-${long_stories}

@@ -1,5 +1,8 @@
 #include "fault_kinds.hpp"
 
+#include "lasting_faults.hpp"
+#include "notices.hpp"
+
 namespace bw::sim {
 namespace {
 
@@ -76,6 +79,32 @@ Action blackout(World& world, Machine& /*victim*/) {
   };
 }
 
+Action machine_pause(World& /*world*/, Machine& victim) { return victim.pause(); }
+
+// Many machines go at once, and mostly all holders of some part of the commit are among them. Some
+// lose their disks, some only their power, and some merely stall.
+Action burst(World& world, Machine& victim) {
+  std::set<std::size_t> victims{victim.index};
+  const std::uint32_t one_in = world.random.pick({2, 4, 20});
+  for (const Machine& machine : world.machines) {
+    if (world.random.one_in(one_in)) victims.insert(machine.index);
+  }
+  const Record* record = world.ledger.record();
+  if (record != nullptr && record->commit && !world.random.one_in(8)) {
+    const std::vector<const Shard*> parts = record->commit->parts();
+    for (const MachineId holder : world.random.pick(parts)->holders)
+      victims.insert(world.machine_named(record->view->member(holder).node.name).index);
+  }
+  const std::vector ways{fail_stop, fail_silent, empty_disk, machine_pause};
+  const auto usual = world.random.pick(ways);
+  Action undo = nothing;
+  for (const std::size_t index : victims) {
+    const auto way = world.random.one_in(4) ? world.random.pick(ways) : usual;
+    undo = both(undo, way(world, world.machines[index]));
+  }
+  return undo;
+}
+
 Action worker_crash(World& world, Machine& victim) {
   if (WorkerProcess* worker = any_worker(world, victim)) worker->crash();
   return nothing;
@@ -127,8 +156,6 @@ Action slow_processor(World& /*world*/, Machine& victim) {
 }
 
 // ---- Pauses and clocks
-
-Action machine_pause(World& /*world*/, Machine& victim) { return victim.pause(); }
 
 Action node_pause(World& /*world*/, Machine& victim) {
   if (!victim.up()) return nothing;
@@ -238,6 +265,8 @@ Action connection_reset(World& world, Machine& victim) {
 
 Action datagram_filter(World& /*world*/, Machine& victim) { return raise(victim.blocks_datagrams); }
 
+Action slow_link(World& /*world*/, Machine& victim) { return raise(victim.slow_link); }
+
 Action congestion(World& world, Machine& /*victim*/) { return raise(world.network.congested); }
 
 // The queue at its link fills at once, or as senders speed up.
@@ -295,8 +324,11 @@ constexpr std::array fault_kinds{
     FaultKind{"fail-silent", 6, true, fail_silent},
     FaultKind{"empty-disk", 3, true, empty_disk},
     FaultKind{"corrupt-disk", 2, true, corrupt_disk},
+    FaultKind{"burst", 0, true, burst},
     FaultKind{"old-disk", 2, false, old_disk},
     FaultKind{"blackout", 2, false, blackout},
+    FaultKind{"turnover", 0, true, turnover},
+    FaultKind{"stalled-turnover", 0, true, stalled_turnover},
     FaultKind{"worker-crash", 3, false, worker_crash},
     FaultKind{"flapping-machine", 0, true, flapping_machine},
     FaultKind{"crashing-machine", 0, true, crashing_machine},
@@ -316,10 +348,16 @@ constexpr std::array fault_kinds{
     FaultKind{"connection-reset", 3, false, connection_reset},
     FaultKind{"datagram-filter", 0, true, datagram_filter},
     FaultKind{"congestion", 2, false, congestion},
+    FaultKind{"slow-link", 0, true, slow_link},
     FaultKind{"congested-link", 0, false, congested_link},
     FaultKind{"ledger-partition", 1, true, ledger_partition},
     FaultKind{"ledger-down", 1, false, ledger_down},
     FaultKind{"ledger-flaky", 3, false, ledger_flaky},
+    FaultKind{"lasting-down", 0, true, lasting_down},
+    FaultKind{"lasting-flaky", 0, true, lasting_flaky},
+    FaultKind{"lasting-hung", 0, true, lasting_hung},
+    FaultKind{"lasting-out-of-reach", 0, true, lasting_out_of_reach},
+    FaultKind{"lasting-rot", 0, false, lasting_rot},
     FaultKind{"full-disk", 2, true, full_disk},
     FaultKind{"slow-disk", 1, true, slow_disk},
     FaultKind{"disk-rot", 1, false, disk_rot},
@@ -330,6 +368,8 @@ constexpr std::array fault_kinds{
     FaultKind{"ledger-read-only", 0, true, ledger_read_only},
     FaultKind{"inbound-partition", 0, true, cannot_be_dialled},
     FaultKind{"wiped-store", 0, false, wiped_store},
+    FaultKind{"notice", 0, true, give_notice},
+    FaultKind{"notice-to-all", 0, true, give_notice_to_all},
     FaultKind{"save-soon", 1, false, save_soon},
 };
 

@@ -68,6 +68,8 @@ void Faults::arm() {
 }
 
 void Faults::on_event(std::string_view event, Machine* machine) {
+  // A notice has its effect long after it has struck.
+  if (event == "notice" || event.starts_with("gone:")) last_change_ = world_.now();
   if (!armed_) return;
   const Fault& fault = plan_[next_];
   if (fault.trigger && event.starts_with(*fault.trigger)) triggered(machine);
@@ -118,7 +120,7 @@ void Faults::strike(Machine* actor) {
     });
   } else if (!is_harmless) {
     repairs_.push_back(std::move(undo));
-    hindered_ = hindered_ || !is_death(fault.kind);
+    hindered_ = hindered_ || !(is_death(fault.kind) || fault.kind.starts_with("notice"));
   }
   arm();
 }

@@ -219,7 +219,8 @@ class BucketArea final : public StagingArea {
         .is_empty = file->bytes == 0,
         .is_intact = [this, file](Scrutiny how) { return is_intact(destination_, *file, how); },
         .stamp = file->etag,
-        .version = file->etag};
+        .version = file->etag,
+        .note = [file] { return note_of(*file); }};
   }
 
   std::optional<Occupant> occupying_store() const {
@@ -227,7 +228,8 @@ class BucketArea final : public StagingArea {
     if (store->objects.empty()) return std::nullopt;
     return Occupant{.is_intact = std::bind_front(&StoreListing::is_intact, store),
                     .stamp = store->stamp(),
-                    .version = store->version()};
+                    .version = store->version(),
+                    .root = store->objects.contains(root_metadata) ? store->etag_of_root() : ""};
   }
 
   const Destination& destination_;

@@ -1,11 +1,14 @@
 #include "io/output/replacing.hpp"
 
+#include "io/output/succession.hpp"
+
 namespace bw::io {
 namespace {
 
 std::string objection(const Destination& destination, Scrutiny scrutiny,
                       Replacement::Passed& passed) {
   passed.stamp.clear();
+  passed.edition.clear();
   passed.is_lent = false;
   // Another writer may publish while the output is being read, and the verdict is then void.
   constexpr int max_tries = 10;
@@ -22,7 +25,7 @@ std::string objection(const Destination& destination, Scrutiny scrutiny,
     if (occupant->is_empty) return "";
     if (occupant->version == failed) break;
     if (occupant->version == passed.version || occupant->is_intact(scrutiny)) {
-      passed = {occupant->version, occupant->stamp, occupant->is_lent};
+      passed = {occupant->version, occupant->stamp, occupant->is_lent, occupant->edition()};
       return "";
     }
     if (occupant->is_lent) return "";  // It is not condemned, so the writer keeps it.
@@ -43,9 +46,13 @@ std::string name_for_displaced(const fs::path& output) {
   return "displaced-" + random_word() + output.extension().native() + ".kept";
 }
 
+// Files that are kept need not be read: the new seal fails if the earlier one would have.
 void Replacement::check() {
-  const std::string reason = objection(destination_, Scrutiny::in_full, passed_);
+  const bool keeps_files = destination_.has_many_files() && destination_.succession().kept > 0;
+  const std::string reason =
+      objection(destination_, keeps_files ? Scrutiny::at_the_start : Scrutiny::in_full, passed_);
   if (!reason.empty()) destination_.fail(reason);
+  check_succession(destination_, passed_.edition);
 }
 
 }  // namespace bw::io

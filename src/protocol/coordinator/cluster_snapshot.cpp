@@ -6,7 +6,7 @@ namespace bw {
 // commit for a new one does no harm.
 void RecordVersions::on_record(const Record& before, const Record& after) {
   if (!before.view || before.view->epoch != after.view->epoch) view = after.version;
-  if (before.commit != after.commit) commit = after.version;
+  if (before.commit != after.commit || before.lasting != after.lasting) commit = after.version;
 }
 
 ClusterSnapshot::ClusterSnapshot(const NodeContext& context, const Record& record,
@@ -24,6 +24,9 @@ ClusterSnapshot::ClusterSnapshot(const NodeContext& context, const Record& recor
       heartbeats(current_heartbeats()),
       total(total_progress()),
       replicas(detector, standings, view, record, now),
+      is_any_leaving(is_any_present(&Heartbeat::leaving)),
+      goes_on(
+          std::ranges::any_of(replicas.staying(), [&](MachineId one) { return may_work(one); })),
       notes_(notes) {}
 
 const Heartbeat* ClusterSnapshot::current_heartbeat(const Member& member) const {
@@ -64,9 +67,16 @@ std::size_t ClusterSnapshot::replicas_needed(std::size_t targets) const {
   return view.members.size() == 1 && settings.may_begin_alone() ? targets : 0;
 }
 
+bool ClusterSnapshot::is_leaving(MachineId machine) const {
+  const std::optional<Heartbeat>& heartbeat = detector.of(view.member(machine)).heartbeat;
+  return heartbeat && heartbeat->leaving;
+}
+
 bool ClusterSnapshot::is_about_to_stop() const {
-  return is_any_present(
-      [&](const Heartbeat& one) { return one.save_soon && one.version == record.version; });
+  return is_any_present([&](const Heartbeat& one) {
+    const bool has_work = one.progress.slowest.has_value();
+    return (one.leaving && goes_on ? has_work : one.save_soon) && one.version == record.version;
+  });
 }
 
 bool ClusterSnapshot::seems_dead(const PeerState& peer) const {

@@ -38,7 +38,9 @@ struct ClusterSnapshot {
   bool is_commit_at_risk() const;
   // It has been suspected for long enough to prepare for its eviction.
   bool seems_dead(const PeerState& peer) const;
-  // Whether some node has asked for one last commit.
+  // Whether that machine's node has said that it has had notice.
+  bool is_leaving(MachineId machine) const;
+  // Whether some node has asked for one last commit, or needs one to hand its work over.
   bool is_about_to_stop() const;
 
   // Describes the record that this decision proposes. It is logged only if the ledger takes that.
@@ -69,6 +71,10 @@ struct ClusterSnapshot {
   const std::vector<MemberHeartbeat> heartbeats;  // the current ones, by rising id
   const std::optional<Progress> total;            // only if every live member has a current one
   const ReplicaMap replicas;
+  const bool is_any_leaving;
+  // Some machine that has had no notice can both work and save. If none can, notices cost their
+  // machines no blocks, since those have nowhere to go.
+  const bool goes_on;
 
  private:
   std::vector<MemberHeartbeat> current_heartbeats() const;

@@ -2,7 +2,6 @@
 
 #include <fmt/format.h>
 
-#include <blockwork/detail/piece_lost.hpp>
 #include <blockwork/errors.hpp>
 #include <ranges>
 
@@ -127,9 +126,13 @@ Publisher::Status Publisher::work() {
     }
     host_.publish();
     return go_to(Stage::delivering);
-  } catch (const detail::PieceLost&) {
+  } catch (const detail::PieceLost& loss) {
     failure_ = std::current_exception();
     finding_ = assess_loss();
+    // The wait for a stripe outlasts a claim, so the other holder has had its turn. It is for the
+    // coordinator to tell whether the commit needs that stripe too.
+    if (finding_ != Finding::none && dynamic_cast<const StripeLost*>(&loss) != nullptr)
+      finding_ = Finding::holder_lost;
     return go_to(Stage::failing);
   } catch (const JobFailed&) {
     failure_ = std::current_exception();

@@ -2,6 +2,8 @@
 
 #include "io/output/parquet/footer.hpp"
 
+#include <fmt/format.h>
+
 #include "io/output/zarr_metadata.hpp"
 
 namespace bw::io::parquet {
@@ -76,6 +78,8 @@ std::vector<Struct> key_values(const Schema& schema, const Attributes& attribute
 
 }  // namespace
 
+std::string name_of_part(std::int64_t number) { return fmt::format("part-{:08}.parquet", number); }
+
 void Footer::add(const RowsSummary& group) {
   const std::uint64_t start = offset_;
   std::uint64_t uncompressed_bytes = 0;
@@ -92,6 +96,12 @@ void Footer::add(const RowsSummary& group) {
                         .i64(5, start)
                         .i64(6, offset_ - start));
   rows_ += group.count;
+}
+
+void Footer::add(std::string_view entry, std::int64_t rows, std::uint64_t end) {
+  groups_.push_back(Struct::from_encoded(entry));
+  rows_ += rows;
+  offset_ = end;
 }
 
 Bytes Footer::encoded(const Attributes& attributes) const {
