@@ -71,10 +71,10 @@ int PoolDir::latest_job() const {
   return latest.log().job();
 }
 
-bool PoolDir::is_settled(int job) const {
+std::optional<bool> PoolDir::is_settled(int job) const {
   const std::unique_ptr<Registers> registers = job_registers();
   session::JobLog log(*registers, job, "", 0);
-  if (!log.refresh({})) throw JobFailed("cannot read " + session().string());
+  if (!log.refresh({})) return std::nullopt;
   return log.verdict().has_value();
 }
 

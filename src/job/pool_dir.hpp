@@ -44,8 +44,8 @@ class PoolDir {
   std::unique_ptr<Registers> job_registers() const;
   std::unique_ptr<Registers> seat_registers() const;
   int latest_job() const;
-  bool is_settled(int job) const;  // throws JobFailed if it cannot tell
-  Resources resources() const;     // of the machines that are present; throws BadInput if none is
+  std::optional<bool> is_settled(int job) const;  // nothing if it cannot tell
+  Resources resources() const;  // of the machines that are present; throws BadInput if none is
   std::string how_to_start() const;
 
   Hash write(const JobRequest& request, std::string_view payload) const;  // throws JobFailed

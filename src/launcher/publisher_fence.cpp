@@ -30,7 +30,8 @@ void PublisherFence::note(const std::string& job) {
 
 void PublisherFence::fail_if_dropped() const {
   if (sequence_) sequence_->fail_if_dropped();
-  if (pool_ && pool_->is_settled(number_)) throw JobFailed("the pool has gone on without this job");
+  if (pool_ && pool_->is_settled(number_) != false)
+    throw JobFailed("the pool has gone on without this job");
 }
 
 std::vector<std::string> PublisherFence::dropped_jobs() const {

@@ -77,6 +77,7 @@ class Submission {
     const Client::State before = std::exchange(state_, client_.step(clock_.now()));
     if (before == Client::State::queued && state_ == Client::State::running) {
       describe_for_status(pool_.job(client_.log().job()));
+      remove_stores(client_.log().job() - 2);
       remove_job(client_.log().job() - jobs_kept);
     }
     return !is_over();
@@ -105,6 +106,12 @@ class Submission {
     file.node.emplace();
     storage::claim_directory(dir.path());
     dir.write(file);
+  }
+
+  // Those of machines that died in that job. The others have removed theirs by now.
+  void remove_stores(int job) const {
+    std::error_code ignored;
+    fs::remove_all(through_held(pool_.job(job).path() / "stores"), ignored);
   }
 
   // Its client may have died, and left the request.

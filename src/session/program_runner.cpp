@@ -98,9 +98,12 @@ void ProgramRunner::note_exit(int status) {
   }
 }
 
-// No program is started twice for one job, so its store is of no more use.
+// Until the job is settled, other machines may still read the store, unless it is on this one's
+// disk.
 void ProgramRunner::remove_idle_store() {
-  if (!exit_status_ || !std::exchange(has_store_, false)) return;
+  if (!exit_status_ || !has_store_) return;
+  if (options_.store.empty() && pool_.is_settled(job_) != true) return;
+  has_store_ = false;
   std::error_code ignored;
   fs::remove_all(through_held(store()), ignored);
 }
@@ -141,11 +144,16 @@ AgentHost::Report ProgramRunner::report() {
 // A second signal makes a launcher quit at once, but lets it remove its temporary files. Once a
 // job is done, only machines that wait or are late are left, and they have none.
 void ProgramRunner::stop(const Verdict& verdict) {
-  if (!kill_at_ && verdict.kind != Verdict::Kind::done) {
-    kill_at_ = Clock::now() + Timeouts::role_timeout;
-    for (const int number : {SIGTERM, SIGINT}) signal(number);
+  if (!kill_at_) {
+    const bool is_done = verdict.kind == Verdict::Kind::done;
+    kill_at_ = Clock::now() + (is_done ? Duration() : Timeouts::role_timeout);
+    interrupt_at_ = Clock::now() + Timeouts::pool_poll / 2;  // or it might arrive first
+    signal(SIGTERM);
   }
-  if (!kill_at_) kill_at_ = Clock::now();
+  if (Clock::now() >= interrupt_at_) {
+    interrupt_at_ = Clock::time_point::max();
+    signal(SIGINT);
+  }
   if (Clock::now() >= *kill_at_) signal(SIGKILL);
 }
 

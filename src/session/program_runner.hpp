@@ -52,6 +52,7 @@ class ProgramRunner final : public AgentHost {
   pid_t child_ = 0;  // unless the server runs it
   std::optional<int> exit_status_ = 0;
   std::optional<Clock::time_point> kill_at_;
+  Clock::time_point interrupt_at_;
   bool has_store_ = false;
   bool is_asked_to_leave_ = false;
 };

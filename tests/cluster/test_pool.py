@@ -192,3 +192,13 @@ def test_the_stalled_writer_of_a_cancelled_job_does_not_publish_over_the_next(jo
     send_signal([writer], signal.SIGCONT)
     wait_until(lambda: writer not in pool.processes(), "the writer to end by itself")
     assert (jobs.folder / "catalog.csv").read_text() == later
+
+
+def test_sigterm_to_one_machine_is_a_notice_to_its_job(jobs):
+    pool, client = start_pool(jobs), gated(jobs)
+    send_signal(agent := processes_of(pool, client, "m2")[:1], signal.SIGTERM)
+    wait_until(lambda: agent[0] not in pool.processes(), "it to leave")
+    assert json.loads((client.dir / "logs/m2.out").read_text())["state"] == "left"
+    open_gate(jobs)
+    assert client.outcome()["iterations"] > 0
+    assert drill(jobs, 2) == ["m0", "m1"]

@@ -1,9 +1,7 @@
 """`bw.connect`: calls and whole jobs give on a pool what they give here."""
 
 import importlib
-import json
 import os
-import signal
 import sys
 import threading
 
@@ -69,6 +67,23 @@ def test_a_function_travels_only_with_the_word_and_its_output_feeds_the_next_cal
     scaled = bw.map_overlap(scale, sst, depth=0, output=output, self_contained=True)
     xr.testing.assert_allclose(scaled.compute(), 3 * sst)
     assert float(bw.reduce(scaled, "max")) == 3 * float(sst.max())
+
+
+def test_the_calls_that_read_and_write_files_give_what_they_give_here(sst):
+    def analyse(name, **options):
+        bw.census(synthetic=(4, 1, 64, 96), output=f"{name}.parquet", **options)
+        bw.label(sst, above=1, output=f"{name}-labels.zarr", **options)
+        labels = xr.open_zarr(f"{name}-labels.zarr").label
+        arrays = [bw.tracks(f"{name}.parquet", f"{name}-tracks.nc", **options),
+                  bw.compute(sst.chunk(time=2).rolling(time=2).mean(), f"{name}-mean.zarr", **options),
+                  bw.apply(lambda one: one - one.mean("time"), sst, whole="time", self_contained=True, **options)]
+        return arrays, [bw.measure(labels, {"sst": sst}, **options), bw.link(labels, **options)]
+
+    (arrays, tables), (local_arrays, local_tables) = analyse("pooled"), analyse("here", pool=False, processes=1)
+    for pooled, local in zip(arrays, local_arrays):
+        xr.testing.assert_equal(pooled, local)
+    for pooled, local in zip(tables, local_tables):
+        pd.testing.assert_frame_equal(pooled, local)
 
 
 def test_a_whole_job_with_loops_links_and_outputs(sst):
@@ -175,14 +190,25 @@ def test_a_script_is_sent_to_the_pool_from_its_command_line(jobs, pool, script):
 
 
 @pytest.mark.long
-def test_another_machine_answers_if_the_one_with_the_result_dies_before_it_has_sent_that(capsys):
-    class Fatal(int):
-        def __reduce__(self):
-            if sys._getframe(1).f_code.co_name == "dump" and not os.path.exists("died"):  # for the client
-                open("died", "w").close()
-                os.kill(os.getpid(), signal.SIGKILL)
-            return type(self), (int(self),)
+def test_another_machine_answers_if_the_one_with_the_result_dies_before_it_has_sent_that(jobs, pool, script):
+    """The result is of the script's own class, which the machines know only from the client."""
+    path = script("""
+        import dataclasses, os, signal, blockwork as bw
 
-    job, total = summing(lambda block: Fatal(7), blocks=1)
-    assert job.run(json=True).get(total) == 7 and os.path.exists("died")
-    assert "delivered_by" not in json.loads(capsys.readouterr().out)
+        @dataclasses.dataclass
+        class Count:
+            blocks: int
+
+            def __reduce__(self):
+                if os.path.exists(f"finished-{os.getpid()}"):
+                    os.kill(os.getpid(), signal.SIGKILL)
+                return Count, (self.blocks,)
+
+        job = bw.Job(blocks=4)
+        job.self_contained()
+        job.load(lambda block: Count(1))
+        total = job.merge(lambda count: count, lambda a, b: Count(a.blocks + b.blocks))
+        assert job.run(lambda result: open(f"finished-{os.getpid()}", "w").close()).get(total) == Count(4)
+    """)
+    client = jobs.spawn([sys.executable, path, "--json", "--pool", pool.dir], pool.dir)
+    assert "delivered_by" not in client.outcome() and "the program goes on here" in client.stderr

@@ -123,9 +123,12 @@ class Fingerprint:
         self._generators = np.random.get_bit_generator(), random.getstate()
 
     def check(self, steps: Any) -> None:
-        """On a machine, which it first gives the imports and the shared generators that the client had."""
+        """On a machine, which it first gives the imports, names and shared generators that the client had."""
         for name in self._imports:
             importlib.import_module(name)
+        for part in self._parts:  # Workers pickle the class of a state by its name.
+            if getattr(part, "__module__", None) == "__main__" and getattr(part, "__qualname__", "").isidentifier():
+                setattr(sys.modules["__main__"], part.__qualname__, part)
         np.random.set_bit_generator(self._generators[0])
         random.setstate(self._generators[1])
         if Digest(self._left_out).of(self._parts, steps) != self._hash:
