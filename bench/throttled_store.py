@@ -1,9 +1,11 @@
-"""A read-only S3 server on this host that is as slow as a real store, and counts what it is asked for.
+"""A read-only S3 server that is as slow as a real store, and counts what it is asked for.
 
 Many keys may stand for one file with a few bytes changed, so a few days can be served under thousands of dates.
+Requests for other buckets can be passed on to a real server, with the same latency.
 """
 import bisect
 import contextlib
+import http.client
 import random
 import socket
 import socketserver
@@ -17,6 +19,7 @@ from pathlib import Path
 from urllib.parse import parse_qsl, unquote, urlsplit
 
 SLICE_BYTES = 1 << 20
+LOOPBACK = ("127.0.0.1", 0)
 
 
 @dataclass(frozen=True)
@@ -32,19 +35,21 @@ class Object:
 
 class Store(socketserver.ThreadingTCPServer):
     """Serves `objects` as the bucket `bucket`. All connections share `total_rate`, in bytes a second."""
-    daemon_threads = True
+    allow_reuse_address = daemon_threads = True
     request_queue_size = 4096
 
     def __init__(self, objects: dict[str, Object], total_rate: float, stream_rate: float = 80e6,
-                 latency_s: tuple[float, float] = (0.03, 0.1)) -> None:
-        super().__init__(("127.0.0.1", 0), Connection)
+                 latency_s: tuple[float, float] = (0.03, 0.1), address: tuple[str, int] = LOOPBACK) -> None:
+        super().__init__(address, Connection)
         self.objects, self.keys = objects, sorted(objects)
         self.total_rate, self.stream_rate, self.latency_s = total_rate, stream_rate, latency_s
-        self.endpoint = f"http://127.0.0.1:{self.server_address[1]}"
+        self.endpoint = f"http://{address[0]}:{self.server_address[1]}"
         self.counts: Counter[str] = Counter()
         self.listed_at = 0.0  # when the last page of the first listing went out
         self.lock = threading.Lock()
         self.link_free_at = 0.0
+        self.sent: list[tuple[float, Object, int]] | None = None  # Make it a list to get each slice's time and size.
+        self.other_buckets: str | None = None  # the HOST:PORT of their server
 
     def take_counts(self) -> Counter[str]:
         with self.lock:
@@ -92,7 +97,27 @@ class Connection(socketserver.StreamRequestHandler):
                 lines = (header.decode().partition(":") for header in iter(lambda: self.rfile.readline().strip(), b""))
                 headers = {name.lower(): value.strip() for name, _, value in lines}
                 time.sleep(random.uniform(*self.server.latency_s))
-                self.answer(method, target, headers)
+                if self.server.other_buckets and not target.startswith("/bucket"):
+                    self.pass_on(self.server.other_buckets, method, target, headers)
+                else:
+                    self.answer(method, target, headers)
+
+    def pass_on(self, server: str, method: str, target: str, headers: dict[str, str]) -> None:
+        if headers.pop("expect", None):
+            self.request.sendall(b"HTTP/1.1 100 -\r\n\r\n")
+        size = int(headers.get("content-length", 0))
+        if len(sent := self.rfile.read(size)) < size:
+            raise ConnectionResetError
+        with contextlib.closing(http.client.HTTPConnection(server)) as connection:
+            connection.request(method, target, sent, headers)
+            reply = connection.getresponse()
+            body = reply.read()
+        self.server.count("passed on")
+        self.server.count("bytes passed on", size + len(body))
+        kept = "".join(f"{name}: {value}\r\n" for name, value in reply.getheaders()
+                       if name.lower() not in ("content-length", "transfer-encoding", "connection"))
+        self.send_head(reply.status, int(reply.getheader("content-length", len(body))), kept)
+        self.request.sendall(body)
 
     def answer(self, method: str, target: str, headers: dict[str, str]) -> None:
         url = urlsplit(target)
@@ -131,6 +156,8 @@ class Connection(socketserver.StreamRequestHandler):
                     due = max(due + size / self.server.stream_rate, self.server.book_link(size))
                     time.sleep(max(0, due - time.monotonic()))
                     self.server.count("bytes", size)
+                    if self.server.sent is not None:
+                        self.server.sent.append((time.time(), one, size))
                     at += self.request.sendfile(file, at, size)
                 if offset <= at and (part := patch[at - offset:end - offset]):
                     self.request.sendall(part)
@@ -138,8 +165,8 @@ class Connection(socketserver.StreamRequestHandler):
 
 
 @contextlib.contextmanager
-def serving(objects: dict[str, Object], total_rate: float) -> Iterator[Store]:
-    with Store(objects, total_rate) as store:
+def serving(objects: dict[str, Object], total_rate: float, address: tuple[str, int] = LOOPBACK) -> Iterator[Store]:
+    with Store(objects, total_rate, address=address) as store:
         threading.Thread(target=store.serve_forever, daemon=True).start()
         try:
             yield store
