@@ -57,6 +57,13 @@ def test_the_census_is_the_same(pool):
     pd.testing.assert_frame_equal(bw.census("ocean.nc"), bw.census("ocean.nc", pool=False, processes=1))
 
 
+def test_the_tracks_are_the_same(pool):
+    bw.census(synthetic=(3, 1, 64, 96), output="eddies.parquet")
+    found = bw.tracks("eddies.parquet", "there.nc")
+    assert not found.radius.variable._in_memory and not any(name.startswith("blockwork-") for name in os.listdir())
+    xr.testing.assert_equal(found, bw.tracks("eddies.parquet", "here.nc", pool=False, processes=1))
+
+
 @pytest.mark.parametrize("output", ["out.zarr", "out.nc"])
 def test_a_function_travels_only_with_the_word_and_its_output_feeds_the_next_call(sst, output):
     factor = 3
