@@ -513,11 +513,11 @@ class Allocation {
 
   [[noreturn]] void stop(const bw::Status& status) const {
     const std::string why = fmt::format(
-        "stopped by a signal, with {} committed; continue, in {}, with: {}",
+        "stopped by a signal, with {} committed; continue, in an allocation of {} nodes, with: {}",
         status.committed_round ? fmt::format("round {}", status.committed_round->value) : "nothing",
         request_.store.empty() || (status.record && status.record->is_commit_lasting())
-            ? "any allocation"
-            : "an allocation of the same nodes",
+            ? "any"
+            : "the same",
         bw::command_on(sequence_.has_begun() ? "resume" : "resume --from-start", dir_.path()));
     fail(why);
   }

@@ -176,7 +176,8 @@ def test_a_node_that_gets_notice_leaves_and_the_others_give_the_answer(slurm):
 
 def test_an_interrupt_with_stores_on_the_nodes(slurm):
     batch = slurm.submit("--no-kill --wrap", Path(" ".join(words(
-        "exec blockwork slurm --store", slurm.dir / "local", "--", *gated_job(slurm), "--commit 100000000"))))
+        "exec blockwork slurm --store", slurm.dir / "local", "--", *gated_job(slurm),
+        "--commit 100000000 --lasting-copy none"))))
     status = wait_for(batch, lambda status: status["round"] > 10)
     assert sorted(machine["store"] for machine in status["machines"]) == [
         f"{slurm.dir}/local/n{i}/n{i}" for i in range(3)]
@@ -280,7 +281,8 @@ def test_machines_that_are_stopped_name_the_whole_job_and_a_store_resumes_it(slu
 def test_a_resume_on_more_nodes_shows_why_the_earlier_ones_were_refused(slurm):
     driver = slurm.dir / "driver.sh"
     driver.write_text('exec "$@"\n')
-    batch = slurm.submit("--nodes 2 --nodelist n0,n1", SCRIPT, "sh", driver, *gated_job(slurm), "--commit 50")
+    batch = slurm.submit("--nodes 2 --nodelist n0,n1", SCRIPT, "sh", driver, *gated_job(slurm),
+                         "--commit 50 --lasting-copy none")
     wait_for(batch, lambda status: status["committed_round"])
     slurm.run("scancel --batch --signal TERM", batch.id)
     batch.wait()
@@ -311,7 +313,7 @@ def test_a_resume_on_fewer_nodes_goes_on_from_the_commit(slurm, stores):
     wait_for(batch, lambda status: status["committed_round"])
     slurm.run("scancel --batch --signal TERM", batch.id)
     batch.wait()
-    assert "in any allocation" in batch.output("err")
+    assert "in an allocation of any nodes" in batch.output("err")
     assert bool(list(batch.dir.glob("ledger/lasting-*"))) == (stores != "shared")
     shutil.rmtree(disks, ignore_errors=True)
     (slurm.dir / "gate").touch()
@@ -421,9 +423,9 @@ def test_a_job_of_an_earlier_version_is_refused_and_left_as_it_is(slurm):
     assert file.read_text() == text
 
 
-def lose_the_only_holder(slurm, options=""):
+def lose_the_only_holder(slurm, options="", run_options=""):
     """n0 finishes the job alone, and is lost with its store before its launcher has delivered the result."""
-    batch = wrap(slurm, "exec blockwork slurm", options, "--", *gated_job(slurm), "--commit 50",
+    batch = wrap(slurm, "exec blockwork slurm", options, "--", *gated_job(slurm), "--commit 50", run_options,
                  options="--nodes 2 --nodelist n0,n1")
     status = wait_for(batch, lambda status: status["committed_round"] and len(status["machines"]) == 2)
     holder, other = sorted(status["machines"], key=lambda machine: machine["name"])
@@ -441,7 +443,8 @@ def lose_the_only_holder(slurm, options=""):
 
 @pytest.mark.long
 def test_a_resume_without_the_only_holder_goes_on_from_the_commit(slurm):
-    command = "blockwork resume --json", lose_the_only_holder(slurm, f"--store {slurm.dir}/local").dir
+    batch = lose_the_only_holder(slurm, f"--store {slurm.dir}/local", "--lasting-copy none")
+    command = "blockwork resume --json", batch.dir
     stranger = wrap(slurm, *command, options="--nodes 1 --nodelist n2")
     assert stranger.wait() == "FAILED" and "resume it there" in stranger.output("err")
     assert outcome(wrap(slurm, *command, options="--nodes 2 --nodelist n1,n2"))["iterations"] > 1

@@ -37,6 +37,11 @@ struct Story : Observer {
     last_piece = log.pieces().back().hash;
   }
 
+  void on_record(const Record* /*before*/, const Record& after) override {
+    if (!first_committed && after.commit) first_committed = after.commit->round.value;
+    if (!first_copied && after.lasting) first_copied = after.lasting->round.value;
+  }
+
   void on_call(const WorkerProcess& /*worker*/, const Call& /*call*/) override {
     const auto has_it = [&](const Machine& machine) { return machine.disk.readable(*last_piece); };
     if (last_piece && std::ranges::none_of(run.world().machines, has_it)) ++calls_while_fetching;
@@ -44,7 +49,8 @@ struct Story : Observer {
 
   sim::Run run;
   RunResult result;
-  std::optional<Hash> last_piece;  // of the commit at the turnover
+  std::optional<Hash> last_piece;                              // of the commit at the turnover
+  std::optional<std::uint64_t> first_committed, first_copied;  // rounds
   std::size_t calls_while_fetching = 0;
 };
 
@@ -57,12 +63,12 @@ TEST(Lasting, ANewFleetComputesWhileItFetchesTheEarlierOutput) {
 }
 
 TEST(Lasting, ALargeJobWritesAboutOneObjectForEachStripe) {
-  Scenario scenario = long_record(100, 0, 4000);
+  Scenario scenario = long_record(36, 0, 1000);
   scenario.hardware.disk_latency = 100us;
   Story story(scenario);
   const std::uint64_t copies = story.result.events["lasting-copy"];
   EXPECT_GE(copies, 2);
-  EXPECT_LE(story.run.world().lasting.writes(), (copies + 1) * (10 + 2));
+  EXPECT_LE(story.run.world().lasting.writes(), (copies + 1) * (6 + 2));
 }
 
 TEST(Lasting, APlaceThatNeverWorksIsReportedAndCostsNoTime) {
@@ -74,6 +80,21 @@ TEST(Lasting, APlaceThatNeverWorksIsReportedAndCostsNoTime) {
     Story story(scenario);
     EXPECT_LT(story.result.took, 2.1 * usual) << kind;
     EXPECT_EQ(story.result.events["lasting-lags"], 1) << kind;
+  }
+}
+
+// Each state is an object of its own, so a copy takes as long as several commits.
+TEST(Lasting, ACopyOutlastsTheCommitThatItIsOf) {
+  for (std::uint64_t seed = 1; seed <= 3; ++seed) {
+    Scenario scenario{.seed = seed, .job = {.seed = seed, .grid = {.blocks = 100}}};
+    scenario.hardware = {
+        .workers_by_machine = {1, 1}, .disk_latency = 100us, .ledger_latency = 50ms};
+    scenario.settings = {.machines = 2, .commit_every = 1};
+    scenario.settings.has_lasting_place = true;
+    scenario.settings.lasting_object_bytes = 1;
+    scenario.job_time = 8s;
+    Story story(scenario);
+    EXPECT_EQ(story.first_copied, story.first_committed) << seed;
   }
 }
 

@@ -3,7 +3,7 @@
 namespace bw {
 namespace {
 
-TEST(ReplicaMap, CountsAHolderAsLastingOnlyIfItIsPresentAndKnowsThisGeneration) {
+TEST(ReplicaMap, CountsAHolderAsConfirmedOnlyIfItIsPresentAndKnowsThisGeneration) {
   check_rows<std::string>(
       {{"both are heard", {}, "m1 m2 / m1 m2"},
        {"one has died", [](TestCluster& c) { c.kill({1}); }, "m2 / m2"},
