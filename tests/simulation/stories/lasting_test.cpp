@@ -83,10 +83,12 @@ TEST(Lasting, APlaceThatNeverWorksIsReportedAndCostsNoTime) {
   }
 }
 
-// Each state is an object of its own, so a copy takes as long as several commits.
+// Each state is an object of its own, so a copy takes as long as several commits. Input that is
+// not re-readable is committed at once, which leaves time for that.
 TEST(Lasting, ACopyOutlastsTheCommitThatItIsOf) {
   for (std::uint64_t seed = 1; seed <= 3; ++seed) {
-    Scenario scenario{.seed = seed, .job = {.seed = seed, .grid = {.blocks = 100}}};
+    Scenario scenario{.seed = seed,
+                      .job = {.seed = seed, .grid = {.blocks = 100}, .rereadable = false}};
     scenario.hardware = {
         .workers_by_machine = {1, 1}, .disk_latency = 100us, .ledger_latency = 50ms};
     scenario.settings = {.machines = 2, .commit_every = 1};

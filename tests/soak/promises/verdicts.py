@@ -25,6 +25,7 @@ TRIED_BY = {
     "fault: old_disk": [9, 30],
     "fault: full_disk": [31, 32],
     "fault: kill_and_move_to_other_hosts": [34],
+    "fault: turnover": [34],
     "fault: split": [39],
     "fault: cut_large_packets": [40],
     "fault: cut_udp": [43],
