@@ -106,7 +106,7 @@ Sequel LeaderGuard::sequel() const {
 bool LeaderGuard::has_successor() const { return sequel_after(claim_ + 1) == Sequel::open; }
 
 bool LeaderGuard::is_dropped() const {
-  const Fd starts(openat(folder_.get(), "..", O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  const Fd starts(openat(folder_.get(), "../..", O_RDONLY | O_DIRECTORY | O_CLOEXEC));
   const Fd next(openat(starts.get(), next_start_.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
   return faccessat(next.get(), "begun", F_OK, 0) == 0;
 }
