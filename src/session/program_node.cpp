@@ -34,6 +34,9 @@ ProgramNode::ProgramNode(Handover handover, std::function<void()> on_stop)
       dir(first.node->jobs_dir),
       machines(first.node->machines),
       on_stop_(std::move(on_stop)) {
+  // A synced directory keeps its names through a loss of power. But no machine of a pool returns
+  // from that with its store, and no job of a pool is resumed. Files and outputs are still synced.
+  if (first.pool) storage::leave_directories_unsynced(dir.path());
   choose_start();
 }
 

@@ -138,13 +138,23 @@ bool try_replace_file(const Path& path, std::string_view content, Durable durabl
   return false;
 }
 
+static std::string unsynced_folder;
+
+void leave_directories_unsynced(const Path& folder) { unsynced_folder = folder / ""; }
+
+static bool is_left_unsynced(const Path& dir) {
+  return !unsynced_folder.empty() && (dir / "").native().starts_with(unsynced_folder);
+}
+
 bool sync_directory(const Path& dir) {
+  if (is_left_unsynced(dir)) return true;
   const File file(dir, O_RDONLY | O_DIRECTORY);
   // Some network file systems refuse with EINVAL, because their directories are always in sync.
   return file && (::fsync(file.fd()) == 0 || errno == EINVAL);
 }
 
 bool sync_ancestors(const Path& dir) {
+  if (is_left_unsynced(dir)) return true;
   std::error_code error;
   Path path = std::filesystem::canonical(through_held(dir), error);
   while (!error && path.has_relative_path()) {

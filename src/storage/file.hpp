@@ -90,5 +90,7 @@ bool sync_directory(const Path& dir);
 
 // Makes the path to `dir` durable, whoever made it.
 bool sync_ancestors(const Path& dir);
+// From now on those two do nothing in or beneath `folder`. Call it before any thread is started.
+void leave_directories_unsynced(const Path& folder);
 
 }  // namespace bw::storage

@@ -212,3 +212,49 @@ def test_another_machine_answers_if_the_one_with_the_result_dies_before_it_has_s
     """)
     client = jobs.spawn([sys.executable, path, "--json", "--pool", pool.dir], pool.dir)
     assert "delivered_by" not in client.outcome() and "the program goes on here" in client.stderr
+
+
+def test_a_scripts_own_kinds_of_class_travel(jobs, pool, script):
+    path = script("""
+        import abc, collections, dataclasses, enum, functools, typing, numba, blockwork as bw
+
+        class Sign(enum.Enum):
+            WARM = 1
+            COLD = -1
+
+        class Cell(typing.NamedTuple):
+            y: int
+            x: int = 2
+
+        class Shape(abc.ABC):
+            @abc.abstractmethod
+            def area(self): ...
+
+        @dataclasses.dataclass(frozen=True, slots=True)
+        class Square(Shape):
+            side: int = 3
+            double = property(lambda self: 2 * self.side)
+
+            def area(self):
+                return self.side ** 2
+
+        Pair = collections.namedtuple("Pair", "b a")
+        twice, cached = numba.njit(lambda x: 2 * x), functools.partial(max, 5)
+
+        @functools.cache
+        def seven():
+            return 7
+
+        for make in (lambda: Sign.COLD, lambda: Cell(1), lambda: Square(), lambda: Pair(1, 2), lambda: twice(4),
+                     lambda: cached(1), lambda: seven()):
+            job = bw.Job(blocks=1)
+            job.self_contained()
+            job.load(lambda block: make())
+            states = job.gather(lambda state: [state])
+            try:
+                assert list(job.run().get(states)) == [make()]
+            except Exception as error:
+                print(make(), error)
+    """)
+    client = jobs.spawn([sys.executable, path, "--pool", pool.dir], pool.dir)
+    assert client.wait() == 0 and client.stdout == "", client.stdout or client.stderr

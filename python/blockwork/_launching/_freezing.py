@@ -1,5 +1,7 @@
 """Turns a call into bytes for the machines of a pool, and back."""
 
+import enum
+import functools
 import importlib
 import inspect
 import io
@@ -7,7 +9,7 @@ import mmap
 import pickle
 import random
 import sys
-from collections.abc import Collection
+from collections.abc import Collection, Iterable
 from typing import Any
 
 import cloudpickle
@@ -32,6 +34,10 @@ def _handle(kind: type, attributes: dict[str, Any]) -> Any:
 
 def _links(targets: list[list[int]]) -> Any:
     return _engine.Links(Grid(blocks=len(targets))._decomposition, targets)
+
+
+def _cached(function: Any, parameters: dict[str, Any]) -> Any:
+    return functools.lru_cache(**parameters)(function)
 
 
 def _mapped(file: tuple, shape: tuple, dtype: np.dtype, offset: int, strides: tuple) -> np.memmap:
@@ -90,6 +96,8 @@ class Freezer(cloudpickle.Pickler):
             return getattr, (self._job, "grid")
         if isinstance(value, _engine.Links):
             return _links, (value._targets(),)
+        if type(value).__name__ == "_lru_cache_wrapper" and value.__module__ == "__main__":
+            return _cached, (value.__wrapped__, value.cache_parameters())
         if isinstance(value, np.memmap):
             return _recipe_of_map(value)
         is_ours = any(str(kind.__module__).partition(".")[0] == "blockwork" for kind in type(value).__mro__)
@@ -111,12 +119,23 @@ def frozen(value: Any) -> bytes:
     return freezer.file.getvalue()
 
 
+class _DigestOfThawed(Digest):
+    def _parts_of_code(self, value: Any) -> Iterable[Any]:
+        """Cloudpickle keeps the attributes of a class, but not their order, its slots or a metaclass's own."""
+        if not (isinstance(value, type) and is_analysts(value.__module__)):
+            return super()._parts_of_code(value)
+        bases, attributes = super()._parts_of_code(value)
+        kept = [one for one in attributes if not inspect.ismemberdescriptor(one.value) and not one.name.startswith(
+            "_" if issubclass(value, enum.Enum) else "_abc_")]
+        return [bases, sorted(kept, key=lambda one: one.name)]
+
+
 class Fingerprint:
     """Of what may change on the way: each machine imports the analyst's modules, and opens the files, afresh."""
 
     def __init__(self, freezer: Freezer, left_out: Collection[str], steps: Any) -> None:
         self._parts, self._left_out = [*freezer.code, *freezer.opened], {*left_out, "open"}
-        self._hash = (digest := Digest(self._left_out)).of(self._parts, steps)
+        self._hash = (digest := _DigestOfThawed(self._left_out)).of(self._parts, steps)
         self._imports = sorted({name for code in digest.code if inspect.isfunction(code) and _is_analysts_code(code)
                                 for name in imports_of(code) if name in sys.modules and is_analysts(name)})
         self._imports += sorted(freezer.libraries)  # or a closure of theirs would pass for the analyst's
@@ -131,7 +150,7 @@ class Fingerprint:
                 setattr(sys.modules["__main__"], part.__qualname__, part)
         np.random.set_bit_generator(self._generators[0])
         random.setstate(self._generators[1])
-        if Digest(self._left_out).of(self._parts, steps) != self._hash:
+        if _DigestOfThawed(self._left_out).of(self._parts, steps) != self._hash:
             raise BadInput("the job is another one on the pool's machines, which import your modules and open your "
                            "files afresh. If you have edited one of those, reload it or open it again. If you have "
                            "set a variable inside a module, pass its value to your function instead")
