@@ -22,7 +22,21 @@ The holders of a commit upload its new blobs in the background, and the record t
 | How is a bucket kept private? | ChaCha20, with a key from the job's secret | A bucket has no modes. A stream cipher allows ranges, and the blobs' hashes already authenticate them |
 
 ## What it costs
-FIGURES
+[`bench/lasting.py`](../bench/lasting.py) ran a census of 384 x 42 x 600 x 900 synthetic cells on four nodes of one core each. The bucket was versitygw on the same cores, with 30 ms for each request.
+These are the medians, and the worst, of three alternating runs. Every catalog had the same digest.
+
+| the copy | seconds | processor seconds | copies | the longest from a commit to its copy |
+| --- | --- | --- | --- | --- |
+| none | 15.6 (21.6) | 51.4 (58.7) | | |
+| in a folder | 15.7 (23.8) | 53.7 (60.4) | 16, of 43 MB in all | 0.03 s (0.09) |
+| in a bucket | 16.5 (16.8) | 52.8 (53.7) | 12, of 44 MB in all | 0.15 s (0.17) |
+
+The host was busy with compilers, and runs of one kind differ by far more than the kinds do. So the 3 to 5% more processor time is not a figure to rely on; copying and hashing 44 MB should take about 0.1 s.
+The target for the lag is 5 s. It holds only while a copy takes under about a second, so not for a job whose states are gigabytes: that is copied as often as its size allows.
+
+In three more runs every machine was destroyed halfway, and four new ones came 20 s later. They had their work 2.3 s after they were started.
+
+In the simulator, a job of 100 machines wrote at most 12 objects for each copy, which is one for each of its ten stripes, the main log and the seam. Nothing was measured on separate machines, or on a real S3.
 
 ## What failed, and our wrong guesses
 - **A retrieval could go on for ever.** A refusal of a blob does not say who sent it, and every transfer of the node took it for its own. A restore that asked an empty disk for the same manifest, in the same tick, cancelled the retrieval each time.
