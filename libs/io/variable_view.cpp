@@ -22,6 +22,10 @@ void Variable::prefetch_for_all(const Box& box) const {
   ChunkReader::of_this_process().prefetch_for_all(*layout_, box);
 }
 
+bool Variable::is_on_its_way(const Box& box) const {
+  return ChunkReader::of_this_process().is_on_its_way(*layout_, box);
+}
+
 void Variable::release(const Box& box) const {
   ChunkReader::of_this_process().release(*layout_, box);
 }

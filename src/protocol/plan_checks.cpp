@@ -92,8 +92,8 @@ std::string type_of(const std::function<Signature>& callback) {
 // What distinguishes a step from others of its kind. Each of these binds all the fields, so that
 // one which is added does not compile until it is described.
 Bytes describe(const detail::Work& work) {
-  const auto& [run, internal, reads] = work;
-  return to_bytes(type_of(run), internal, reads);
+  const auto& [run, internal, reads, awaits_input] = work;
+  return to_bytes(type_of(run), internal, reads);  // The last bears only on the speed.
 }
 Bytes describe(const detail::ArrayMerge& array) {
   const auto& [count, element_bytes, finish, keep, result_bytes] = array;

@@ -52,6 +52,17 @@ class FileSource : public Source {
     }
   }
 
+  bool is_on_its_way(const bw::Box& box) const override {
+    for (std::size_t c = 0; c < model_.fields.size(); ++c) {
+      const bw::Variable& values = model_.fields[c].values;
+      const bw::Box cells = model_.cells_read(c, with_margin(box));
+      for (const bw::StoredPart& part : axes().stored_parts(values, cells)) {
+        if (values.is_on_its_way(part.box)) return true;
+      }
+    }
+    return false;
+  }
+
   void check_no_packed_land(const Extremes& extremes) const override {
     census::check_no_packed_land(model_, extremes);
   }

@@ -165,6 +165,7 @@ class Source {
   // Hints that a box will be read soon, and that this block has read it for the last time.
   virtual void prefetch(const bw::Box& /*box*/) {}
   virtual void release(const bw::Box& /*box*/) {}
+  virtual bool is_on_its_way(const bw::Box& /*box*/) const { return false; }  // as bw::Variable's
   // A hint that a block has read the last of its levels.
   virtual void finish(const bw::Box& /*bounds*/) {}
 

@@ -157,6 +157,9 @@ class Variable {
   // Hints that every block will soon read its cells of this box. This machine's share of them is
   // then asked for at once, which lets a store be read in long ranges.
   void prefetch_for_all(const Box& box) const;
+  // Whether reading this box would only wait for what has been prefetched. If so, it first waits a
+  // few milliseconds for that.
+  bool is_on_its_way(const Box& box) const;
 
   // Its files, in the order in which they are joined, as they were when they were opened.
   std::vector<std::pair<std::string, FileStamp>> files() const;

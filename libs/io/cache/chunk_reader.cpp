@@ -150,6 +150,30 @@ void ChunkReader::prefetch(ChunkPlanner& planner, const std::vector<ChunkPart>& 
   request(planner, pending, is_distant ? Need::distant : Need::later, /*queue=*/true);
 }
 
+bool ChunkReader::is_on_its_way(const VariableLayout& variable, const Box& box) {
+  const detail::ActivityScope activity(detail::Activity::reading);
+  const std::uint64_t version = cache_.version();
+  const std::vector<ChunkPart> parts = ChunkPlanner(worker_, memo_, variable, box).parts_in(box);
+  std::vector<Chunk> coming;
+  for (const ChunkPart& part : parts) {
+    const State state = cache_.state(part.chunk);
+    if (state == State::absent || state == State::deferred || state == State::failed) return false;
+    if (state == State::queued || state == State::reading) coming.push_back(part.chunk);
+    if (coming.size() >= lookahead(part)) break;
+  }
+  if (coming.empty()) return false;
+  const ChunkKey first = key_of(coming.front());
+  if (std::exchange(awaited_, first) != first) {
+    std::vector<Chunk> queued = coming;
+    std::erase_if(queued, [&](const Chunk& one) { return cache_.state(one) != State::queued; });
+    read_ahead_.add(std::move(queued), Need::now);
+  }
+  if (!decoders_.stand_in()) cache_.wait_for_change(version, {&first, 1}, 5 * poll_interval);
+  // This throws the error. A later read would try again, and so double the store's timeout.
+  if (cache_.state(coming.front()) == State::failed) cache_.try_get(coming.front(), {}, version);
+  return true;
+}
+
 void ChunkReader::release(const VariableLayout& variable, const Box& box) {
   ChunkPlanner planner(worker_, memo_, variable, box);
   for (const ChunkPart& part : planner.released_parts()) release(planner, part);

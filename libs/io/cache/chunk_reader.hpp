@@ -46,6 +46,7 @@ class ChunkReader final : public detail::InputService {
   // For the running block, unless another of this worker's is named.
   void prefetch(const VariableLayout& variable, const Box& box, std::optional<BlockId> block = {});
   void prefetch_for_all(const VariableLayout& variable, const Box& box);
+  bool is_on_its_way(const VariableLayout& variable, const Box& box);
   void release(const VariableLayout& variable, const Box& box);
 
   ChunkCache& cache() { return cache_; }
@@ -78,6 +79,7 @@ class ChunkReader final : public detail::InputService {
   detail::WorkerContext* worker_;
   ChunkCache cache_;
   ReadAhead read_ahead_;
+  std::optional<ChunkKey> awaited_;  // by the last call of is_on_its_way
   Decoders decoders_;
   MappedChunks mapped_{static_cast<std::int64_t>(cache_.budget_bytes()) /
                        (worker_ != nullptr ? worker_->workers() : 1)};
