@@ -56,7 +56,7 @@ BENCHMARKS = {
     "census-files": census_speed.files, "census-death": census_speed.one_death,
     "census-deaths": census_speed.many_deaths,
     "sliding": sliding.compare, "slow-link": script("slow_link.py"),
-    "lasting": lasting.compare,
+    "lasting": lasting.compare, "years": script("years.py", ROOT / "build/venv/bin/python"),
     "short-death": detection.short_death,
     "label": labelling.compare, "analyses": analyses.compare,
     "persistence": script("persistence.py", ROOT / "build/venv/bin/python"),

@@ -9,6 +9,7 @@ import dataclasses
 import hashlib
 import json
 import os
+import re
 import subprocess
 import sys
 import tempfile
@@ -22,7 +23,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 from pandas.util import hash_array
 
-from harness import BLOCKWORK, ROOT, SCRATCH, expect, row, run_job
+from harness import BLOCKWORK, ROOT, SCRATCH, Figures, expect, row, run_job
 from long_records import Trial
 from record_layouts import DEFLATED, Record, daily_files
 from throttled_store import LOOPBACK, Object, Store, serving
@@ -32,7 +33,6 @@ from object_store import ObjectStore  # noqa: E402
 from spot_machine import BUCKET, Timetable  # noqa: E402
 
 DAYS_PER_WORKER = 23  # 11,688 files on 512 cores
-NOTICE_S = 30
 CATALOG = f"{BUCKET}/eddies.parquet"
 Events = list[dict[str, Any]]
 
@@ -41,11 +41,12 @@ Events = list[dict[str, Any]]
 class Size:
     shape: tuple[int, int, int]
     work_s: float
+    notice_s: float
     absence_s: float
     worker_mb: int  # of memory, in proportion to a level
 
 
-SIZES = dict(full=Size((14, 2041, 4320), 300, 60, 2000), short=Size((7, 1023, 4320), 75, 25, 1000))
+SIZES = dict(full=Size((28, 1023, 4320), 300, 30, 60, 1000), short=Size((7, 1023, 4320), 75, 9, 25, 1000))
 
 
 def census_of(record: Record) -> list[str]:
@@ -80,11 +81,12 @@ def kept(name: str, make: Callable[[], Any]) -> Any:
 def make_timetable(options: argparse.Namespace, record: Record, folder: Path) -> Timetable:
     size = SIZES[options.size]
     subprocess.run([BLOCKWORK, "secret", folder / "secret"], check=True, capture_output=True)
-    census = [*census_of(record), f"--memory={size.worker_mb * options.processes}M", "-o", CATALOG, "--json"]
+    census = [*census_of(record), f"--memory={size.worker_mb * options.processes}M", "-o", CATALOG, "--json",
+              f"--grace={size.notice_s * 2 / 3}"]
     start = time.time() + 5
     notice, burst, all_go = (start + size.work_s * quarters / 4 for quarters in (1, 2, 3))
     return Timetable(options.machines, options.processes, census, (folder / "secret").read_text(), start, notice,
-                     notice + NOTICE_S, burst, all_go, all_go + size.absence_s, start + 4 * size.work_s)
+                     notice + size.notice_s, burst, all_go, all_go + size.absence_s, start + 4 * size.work_s)
 
 
 def run_fleets(table: Timetable, store: Store, results: ObjectStore, is_local: bool) -> Events:
@@ -104,6 +106,7 @@ def run_fleets(table: Timetable, store: Store, results: ObjectStore, is_local: b
 class Report:
     def __init__(self, table: Timetable, record: Record, sent: list[tuple[float, Object, int]], events: Events) -> None:
         self.table, self.events = table, events
+        self.day_bytes = min(one.size for one in record.objects.values())
         days = {one: day for day, one in enumerate(record.objects.values())}
         self.slices: list[tuple[float, int, int, int]] = []  # the time, the day, the bytes, and those beyond its size
         totals: Counter[Object] = Counter()
@@ -122,21 +125,28 @@ class Report:
     def notice(self) -> None:
         table = self.table
         left = [one["time"] - table.notice for one in self.named("exited", end=table.all_go) if one["status"] == 0]
-        setbacks = sum(len(self.named(event, table.notice, table.burst)) for event in ("rollback", "redo"))
+        said = [one.get("detail", "") for one in self.events if table.notice <= one["time"] < table.burst]
+        lost = sum(map(int, re.findall(r"(\d+) computed windows are lost", " ".join(said))))
+        expect(not self.named("rollback", table.notice, table.burst), "the notices have caused a rollback")
         row("the machines with notice", f"{len(left)} left with status 0, within {max(left, default=0):.1f} s; "
-            f"{setbacks} rollbacks", "all, and none", len(left) == table.machines // 4 and not setbacks)
+            f"{lost} computed windows were lost", "all, and none", len(left) == table.machines // 4 and not lost)
 
     def turnover(self) -> None:
         """A commit is lost if it has a day of which the new fleet fetches most."""
         table, fetched = self.table, Counter[int]()
         for when, day, size, _ in self.slices:
             fetched[day] += size * (when > table.new_fleet)
-        resumed = min(day for day, size in fetched.items() if size > max(fetched.values()) / 2)
+        resumed = min(day for day, size in fetched.items() if size > self.day_bytes / 2)
         commits = {int(one["detail"].split()[1].rstrip(",")): one["time"]
                    for one in self.named("commit", end=table.new_fleet)}
         lost = table.all_go - min((when for end, when in commits.items() if end > resumed), default=table.all_go)
         row("the commits lost with all machines", f"{lost:.1f} s of them; {max(commits, default=0)} days were "
             f"committed, and the new fleet began at {resumed}", "5 s", lost <= 5)
+
+    def commits(self) -> None:
+        took = Figures([commit["time"] - self.named("checkpoint", end=commit["time"])[-1]["time"]
+                        for commit in self.named("commit")])
+        row("a commit", took)
 
     def save(self, path: Path) -> None:
         rates: Counter[int] = Counter()
@@ -150,16 +160,17 @@ class Report:
 def run(*words: str) -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--short", dest="size", action="store_const", const="short", default="full",
-                        help="75 s of work on smaller files, and 25 s without machines")
+                        help="75 s of work on smaller files, 9 s of notice, and 25 s without machines")
     parser.add_argument("--machines", type=int, default=16, help="a multiple of 8")
     parser.add_argument("--processes", type=int, default=1)
     parser.add_argument("--listen", metavar="HOST:PORT", help="serve machines on which you start scale/spot_machine.py")
     options = parser.parse_args(words)
     size = SIZES[options.size]
-    record = daily_files(f"years-{options.size}", size.shape, "NETCDF4_CLASSIC", 0.0006,
-                         DAYS_PER_WORKER * options.machines * options.processes, chunksizes=(1, 7, 341, 720), **DEFLATED)
+    days = DAYS_PER_WORKER * options.machines * options.processes
+    record = daily_files(f"years-{size.shape[0]}-levels", size.shape, "NETCDF4_CLASSIC", 0.0006, days,
+                         chunksizes=(1, 7, 341, 720), **DEFLATED)
     rate = sum(one.size for one in record.objects.values()) / size.work_s
-    name = f"{options.size}-{len(record.objects)}"
+    name = f"{size.shape[0]}-levels-{days}-days"
     floor = kept(f"{name}-floor", lambda: measure_floor(record, rate))
     host, port = options.listen.split(":") if options.listen else LOOPBACK
     with (tempfile.TemporaryDirectory(dir=SCRATCH) as folder, ObjectStore(folder) as results,
@@ -190,6 +201,7 @@ def run(*words: str) -> None:
     report.cost("the notices", table.notice, table.burst, rate)
     report.cost("the burst", table.burst, table.all_go, rate)
     report.cost("the new fleet, and of the end", table.new_fleet, end, rate)
+    report.commits()
     report.notice()
     report.turnover()
 
