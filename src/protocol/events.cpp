@@ -59,6 +59,7 @@ std::string_view name_of(Event event) {
     case Event::stripe: return "stripe";
     case Event::output_damaged: return "output-damaged";
     case Event::piece_lost: return "piece-lost";
+    case Event::donation: return "donation";
     case Event::edge_differs: return "edge-differs";
     case Event::connection_broke: return "connection-broke";
     case Event::log_over_budget: return "log-over-budget";

@@ -65,6 +65,7 @@ enum class Event : std::uint8_t {
   stripe,          // This machine is to keep a stripe of the output.
   output_damaged,  // This machine's replica of the output is incomplete.
   piece_lost,      // The disk has lost output that was made here.
+  donation,        // A machine that is leaving is to pass on a segment that it has computed.
   edge_differs,    // A segment took a seam or a carry that is not the one that counts.
 
   // Workers

@@ -114,6 +114,23 @@ def test_long_chunks_wait_on_the_disk_and_are_fetched_once(jobs, s3):
     assert s3.counts()["bytes_down"] < 1.25 * path.stat().st_size + (2 << 20)  # the start samples the first layer
 
 
+def test_machines_that_wait_for_the_store_commit_and_pass_their_work_on(jobs, s3, local, start_node):
+    """Snapshot 2 does not come until the end. Every machine tries it, and no later one can be committed."""
+    path, expected = local("zarr")
+    command = words(BLOCKWORK, "census", s3.upload(path), "--window 1 --grace 12 --failure-timeout 10 --json -o",
+                    jobs.folder / "c.csv")
+    s3.faults(slow_down=1, only="GET .*/[uv]/2[.]")
+    nodes = [start_node(name, command, machines=4, processes=1) for name in ("ash", "birch", "cedar", "elm")]
+    nodes[0].wait_for(lambda status: status["committed_round"] == 2 and status["progress"] > 0.8)
+    for node in nodes[1:]:
+        node.process.terminate()
+    assert [node.outcome()["state"] for node in nodes[1:]] == ["left"] * 3
+    s3.faults(slow_down=0)
+    assert nodes[0].outcome()["state"] == "done" and (jobs.folder / "c.csv").read_bytes() == expected
+    logs = "".join(log.read_text() for log in jobs.folder.glob("*/logs/*.jsonl"))
+    assert '"donation"' in logs and "computed windows are lost" not in logs
+
+
 def test_a_pattern_names_files_in_several_folders(jobs, s3):
     paths = []
     for day in range(4):

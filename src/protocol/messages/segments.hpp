@@ -18,6 +18,7 @@ struct ValueName {
     seam,   // of the window before `end`
     carry,  // after all windows before `end`
     span,   // the fold of the values of the windows from `first` up to `end`
+    work,   // all that computing those windows has given
   };
   Kind kind = Kind::seam;
   std::int64_t end = 0;
@@ -71,6 +72,8 @@ struct DealtAttempt {
   // Only if several machines share the one window. All but the first worker's merely help.
   std::vector<WorkerId> team{};
   std::optional<MachineId> predecessor{};  // which has the seam, or will
+  // A machine that is leaving has computed the segment, and that work is to be fetched from it.
+  std::optional<MachineId> donor{};
   // Once all earlier windows are accepted: what they gave. Until then the scan predicts the carry.
   std::optional<Edge> must_take{};
   ScanPart scan{};
@@ -114,6 +117,7 @@ struct AttemptReport {
   Edge took{};  // once it is finished
   Edge gives{};
   bool is_trimmed = false;  // it no longer has what it gives
+  bool can_donate = false;  // another attempt could go on from what it has computed
 
   friend bool operator==(const AttemptReport&, const AttemptReport&) = default;
 };

@@ -4,6 +4,17 @@
 #include "protocol/segments/lanes.hpp"
 
 namespace bw {
+namespace {
+
+struct DonatedWindow {
+  bool is_joined = false;
+  Bytes kept;
+  SlideValue seam;
+  Bytes state;
+  SlideValue value;
+};
+
+}  // namespace
 
 Attempt::Attempt(const detail::Plan& plan, TaskRunner& runner, DealtAttempt dealt, const View& view,
                  MachineId self)
@@ -72,8 +83,40 @@ void Attempt::compute_next(std::int64_t width) {
   if (window.task) ++begun_;
 }
 
+// The pieces of a Compute are in this machine's store, and a team has other copies of the input.
+bool Attempt::can_donate() const {
+  return joins_ && is_computed() && !was_accepted_ && !only_helps_ && helpers_.empty() &&
+         std::ranges::all_of(windows_, std::logical_not(), &Window::pieces_of_compute);
+}
+
+// No commit will ask this machine to compare its input for these windows, so it does that first.
+// The first window is passed on unjoined, since the seam that it took was only a prediction.
+void Attempt::pack_work() {
+  const auto pack = [this](const TaskRunner::Made&) {
+    if (!can_donate()) return;
+    std::vector<DonatedWindow> all{{false, windows_[0].kept, windows_[0].seam, {}, {}}};
+    for (const Window& one : std::span(windows_).subspan(1))
+      all.push_back({one.stage == Stage::joined, one.kept, one.seam, one.state, one.value});
+    work_ = SlideValue{to_bytes(all)};
+  };
+  packing_ = runner_.run(task::CheckInput{dealt_.first, dealt_.end}, pack);
+}
+
+void Attempt::take_work(const SlideValue& work) {
+  const auto all = from_bytes<std::vector<DonatedWindow>>(work.bytes);
+  BW_REQUIRE(lacks_work() && all.size() == windows_.size());
+  for (const DonatedWindow& one : all) {
+    const Stage stage = one.is_joined ? Stage::joined : Stage::computed;
+    windows_[begun_++] = {stage, nullptr, one.kept, one.seam, one.state, one.value, {}};
+    joined_ += one.is_joined ? 1 : 0;
+  }
+  computed_ = begun_;
+  held_bytes_.reset();
+}
+
 void Attempt::join_and_finish() {
   if (only_helps_ || is_spoiled_) return;
+  if (is_work_wanted_ && !packing_ && can_donate() && runner_.can_run()) pack_work();
   for (auto index = finished_; joins_ && joined_ < computed_ && index < begun_; ++index) {
     if (windows_[index].stage == Stage::computed && seam_before(index) != nullptr) join(index);
   }
@@ -146,7 +189,9 @@ std::optional<std::vector<const SlideValue*>> Attempt::values() const {
 const SlideValue* Attempt::find(const ValueName& name) const {
   if (only_helps_ || is_trimmed_ || name.kind == ValueName::Kind::span) return nullptr;
   const SlideValue* value = nullptr;
-  if (name.kind == ValueName::Kind::seam) {
+  if (name.kind == ValueName::Kind::work) {
+    if (name == name_of_work() && work_) value = &*work_;
+  } else if (name.kind == ValueName::Kind::seam) {
     if (name.end == dealt_.end) value = seam_before(std::ssize(windows_));
   } else if (name.end == dealt_.end && is_finished()) {
     value = &carry_;
@@ -159,6 +204,7 @@ const SlideValue* Attempt::find(const ValueName& name) const {
 std::vector<OutputPiece> Attempt::accept() {
   BW_REQUIRE(is_finished());
   was_accepted_ = true;
+  work_.reset();
   held_bytes_.reset();
   if (seam_in_) seam_in_->bytes = {};
   std::vector<OutputPiece> pieces;
@@ -190,7 +236,8 @@ AttemptReport Attempt::report() const {
                                                 : queued,
                        .computed = static_cast<std::uint32_t>(computed_),
                        .helpers = helpers_,
-                       .is_trimmed = is_trimmed_};
+                       .is_trimmed = is_trimmed_,
+                       .can_donate = can_donate()};
   if (is_finished() && joins_) {
     report.took = {seam_in_->digest, carry_in_->digest};
     report.gives = {windows_.back().seam.digest, carry_.digest};

@@ -23,14 +23,20 @@ class Attempt {
   void offer_seam(const SlideValue& seam);
   void offer_carry(const SlideValue& carry);
 
-  std::int64_t count_queued() const { return std::ssize(windows_) - begun_; }
+  // An attempt that has a donor takes that one's work in place of computing.
+  bool lacks_work() const { return dealt_.donor && begun_ == 0; }
+  ValueName name_of_work() const { return {ValueName::Kind::work, dealt_.end, dealt_.first}; }
+  void take_work(const SlideValue& work);
+  void on_work_wanted() { is_work_wanted_ = true; }  // find() will have it soon, if it can donate
+
+  std::int64_t count_queued() const { return lacks_work() ? 0 : std::ssize(windows_) - begun_; }
   std::int64_t next_queued() const { return dealt_.first + begun_; }
   void compute_next(std::int64_t width);  // A team has its own width, and may have to wait.
   void join_and_finish();                 // as far as it can, and workers are free
 
   // The values of its windows, once all are joined.
   std::optional<std::vector<const SlideValue*>> values() const;
-  const SlideValue* find(const ValueName& name) const;  // among its seams and carries
+  const SlideValue* find(const ValueName& name) const;  // among its seams, carries and work
 
   // Drops what only a second Join or Finish would need, and returns its pieces.
   std::vector<OutputPiece> accept();
@@ -63,6 +69,8 @@ class Attempt {
   void drop_used_seam(std::int64_t index);
   void finish();
   void undo_finishing();
+  bool can_donate() const;
+  void pack_work();
 
   TaskRunner& runner_;
   DealtAttempt dealt_;
@@ -81,6 +89,9 @@ class Attempt {
   std::optional<SlideValue> seam_in_;
   std::optional<SlideValue> carry_in_;
   SlideValue carry_;  // after the windows that are finished
+  bool is_work_wanted_ = false;
+  TaskRunner::Handle packing_;
+  std::optional<SlideValue> work_;
   bool was_accepted_ = false;
   bool is_trimmed_ = false;
   bool is_spoiled_ = false;

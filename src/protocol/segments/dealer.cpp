@@ -79,6 +79,7 @@ void Dealer::update(const ClusterSnapshot& cluster, const Burdens& burdens,
 
   Hands hands(cluster, table_, burdens);
   blocks_moved_ += deal_lost_segments(cluster, table_, hands) * cluster.block_count();
+  deal_donations(cluster, table_, hands, host_);
   const std::int64_t first_new = table_.end();
   // If all leave, they read no more input than their last commit needs.
   const bool do_all_leave = !cluster.goes_on && cluster.is_any_leaving;
@@ -172,6 +173,8 @@ void Dealer::add_open(const ClusterSnapshot& cluster, const Hands& hands,
         if (!attempt.is_computed()) deals[helper.value].attempts.push_back(dealt);
       }
       dealt.predecessor = predecessor;
+      if (!attempt.is_computed() && attempt.team.empty())
+        dealt.donor = donor_of(cluster, hands, segment);
       if (index == 0) dealt.must_take = table_.edge();
       if (index < parts.size()) dealt.scan = parts[index];
       if (attempt.is_finished()) dealt.scan.carry.clear();
@@ -239,6 +242,20 @@ std::optional<EpochChange> Dealer::evict_slow_machines(const ClusterSnapshot& cl
       change.evict(machine, "has a slow link or disk");
   }
   return change.is_needed() ? std::optional(std::move(change)) : std::nullopt;
+}
+
+std::int64_t Dealer::count_computed_only_on(const std::vector<bool>& machines) const {
+  std::int64_t count = 0;
+  for (const auto& [first, segment] : table_.segments()) {
+    std::int64_t there = 0;
+    std::int64_t elsewhere = 0;
+    for (const SegmentTable::Attempt& attempt : segment.attempts) {
+      std::int64_t& most = machines[attempt.machine.value] ? there : elsewhere;
+      most = std::max<std::int64_t>(most, attempt.report.computed);
+    }
+    count += std::max<std::int64_t>(there - elsewhere, 0);
+  }
+  return count;
 }
 
 std::optional<Record> Dealer::commit(const ClusterSnapshot& cluster) {

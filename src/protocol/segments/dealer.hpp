@@ -43,6 +43,7 @@ class Dealer {
     return knows_all_attempts_ ? table_.has_attempt_on(evicted)
                                : std::ranges::count(evicted, true) > 0;
   }
+  std::int64_t count_computed_only_on(const std::vector<bool>& machines) const;  // windows
   std::uint64_t blocks_moved() const { return blocks_moved_; }  // that have been dealt again
   const Position& position() const { return position_; }
 

@@ -116,6 +116,14 @@ void Keeper::on_done(std::uint16_t slot, const TaskDone& done) {
   advance();
 }
 
+void Keeper::on_wanted(const ValuesWanted& wanted) {
+  for (const ValueName& name : wanted.names) {
+    if (name.kind == Kind::work && open_.contains(name.first))
+      open_.at(name.first).attempt.on_work_wanted();
+  }
+  exchange_.on_wanted(wanted);
+}
+
 void Keeper::on_given(const ValuesGiven& given) {
   exchange_.on_given(given);
   if (!given.values.empty()) advance();
@@ -136,6 +144,7 @@ void Keeper::ask_for_values() {
       if (dealt.predecessor) needs.push_back({name_of_input(dealt, kind), *dealt.predecessor});
       needs_commit = needs_commit || dealt.first == committed_windows(record_);
     };
+    if (work.attempt.lacks_work()) needs.push_back({work.attempt.name_of_work(), *dealt.donor});
     if (work.attempt.lacks_seam()) need(Kind::seam);
     if (work.attempt.lacks_carry() && dealt.must_take) need(Kind::carry);
     work.scanner.list_needs(needs);
@@ -164,6 +173,10 @@ void Keeper::advance() {
 }
 
 void Keeper::supply(Attempt& attempt) {
+  if (attempt.lacks_work()) {
+    if (const SlideValue* work = exchange_.fetched(attempt.name_of_work()))
+      attempt.take_work(*work);
+  }
   if (!attempt.lacks_seam() && !attempt.lacks_carry()) return;
   const DealtAttempt& dealt = attempt.dealt();
   if (saver_.restored() && dealt.first == committed_windows(record_)) {

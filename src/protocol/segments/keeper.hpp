@@ -18,7 +18,7 @@ class Keeper {
   void on_deal(std::shared_ptr<const Deal> deal);
   void on_piece(std::uint16_t slot, TaskPiece piece) { runner_.on_piece(slot, std::move(piece)); }
   void on_done(std::uint16_t slot, const TaskDone& done);
-  void on_wanted(const ValuesWanted& wanted) { exchange_.on_wanted(wanted); }
+  void on_wanted(const ValuesWanted& wanted);
   void on_given(const ValuesGiven& given);
   void tick();
 

@@ -114,9 +114,12 @@ void SegmentTable::withdraw_from_leavers(const ClusterSnapshot& cluster) {
   }
   if (leaving.empty()) return;
   for (auto at = segments_.lower_bound(frontier_); at != segments_.end(); ++at) {
+    const bool is_kept = std::ranges::any_of(at->second.attempts, [&](const Attempt& one) {
+      return one.report.can_donate && !cluster.is_leaving(one.machine);
+    });
     std::erase_if(at->second.attempts, [&](const Attempt& one) {
-      return one.report.stage == AttemptReport::Stage::queued && one.team.empty() &&
-             leaving.contains(one.machine);
+      const bool is_queued = one.report.stage == AttemptReport::Stage::queued && one.team.empty();
+      return (is_queued || (is_kept && one.report.can_donate)) && leaving.contains(one.machine);
     });
   }
 }
@@ -148,6 +151,7 @@ bool SegmentTable::accept_next(const ClusterSnapshot& cluster) {
   });
   if (winner == attempts.end()) return false;
   attempts = {*winner};
+  attempts.front().report.can_donate = false;
   accepted_[attempts.front().machine].push_back(attempts.front().report);
   edge_ = attempts.front().report.gives;
   frontier_ = segment->second.end;

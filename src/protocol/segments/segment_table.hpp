@@ -38,7 +38,7 @@ class SegmentTable {
   // Makes the table from what the nodes have, which an earlier coordinator may have dealt.
   void adopt(const ClusterSnapshot& cluster);
   void absorb(const ClusterSnapshot& cluster);  // the reports in its heartbeats
-  // Takes back the attempts that machines which are leaving have not begun.
+  // Takes back the attempts that machines which are leaving have not begun, or have donated.
   void withdraw_from_leavers(const ClusterSnapshot& cluster);
 
   void add_segment(std::int64_t end);

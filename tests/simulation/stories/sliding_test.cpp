@@ -170,6 +170,17 @@ TEST(Sliding, WhatWaitsBehindAStuckWindowIsBounded) {
   EXPECT_LT(Story(scenario).furthest_ahead, 8 * 12);
 }
 
+// Window 5 outlasts the grace, so nothing after it can be committed in time.
+TEST(Sliding, AMachineWithNoticeDonatesWhatItCannotCommit) {
+  Scenario scenario = long_record(8, 320, 1s);
+  scenario.job.lingers = true;
+  const double usual = Story(scenario).windows_loaded();
+  scenario.faults = {{.kind = "notice", .wait = 8s, .machine = 2}};
+  Story story(scenario);
+  EXPECT_TRUE(story.result.events.contains("gone:left"));
+  EXPECT_LT(story.windows_loaded(), usual + 3);
+}
+
 TEST(Sliding, AnotherMachineFinishesTheWindowsOfOneThatHangs) {
   Scenario scenario = long_record(4, 24, 1s);
   scenario.faults = {{.kind = "hanging-machine", .wait = 1s, .machine = 2}};
