@@ -139,15 +139,15 @@ class Fingerprint:
         self._imports = sorted({name for code in digest.code if inspect.isfunction(code) and _is_analysts_code(code)
                                 for name in imports_of(code) if name in sys.modules and is_analysts(name)})
         self._imports += sorted(freezer.libraries)  # or a closure of theirs would pass for the analyst's
+        sent = set(map(id, freezer.code))
+        self._names = {name: one for name, one in vars(sys.modules["__main__"]).items() if id(one) in sent}
         self._generators = np.random.get_bit_generator(), random.getstate()
 
     def check(self, steps: Any) -> None:
         """On a machine, which it first gives the imports, names and shared generators that the client had."""
         for name in self._imports:
             importlib.import_module(name)
-        for part in self._parts:  # Workers pickle the class of a state by its name.
-            if getattr(part, "__module__", None) == "__main__" and getattr(part, "__qualname__", "").isidentifier():
-                setattr(sys.modules["__main__"], part.__qualname__, part)
+        vars(sys.modules["__main__"]).update(self._names)  # Workers pickle the class of a state by its name.
         np.random.set_bit_generator(self._generators[0])
         random.setstate(self._generators[1])
         if _DigestOfThawed(self._left_out).of(self._parts, steps) != self._hash:
