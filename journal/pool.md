@@ -43,3 +43,21 @@ These are medians of 9, in ms, for a pool of **four** machines on four cores of 
 | the interpreter loads only what the client has; a job reports its status before its process is taken down; the store is removed after the verdict | 185 (118) | 246 (161) |
 
 The last three were measured only together. Before them, a trace showed 67 ms between a Python program's end and its verdict.
+
+These are the medians of three runs on 32 idle cores, with a pool of **32** machines. The two rows are from different hosts, so compare the ratios.
+
+| | the drill: the pool, four local machines, the ratios | a Python job |
+| --- | --- | --- |
+| with those changes | 291 to 331, 109 to 118; 2.68, 2.67, 2.85 | 256 to 344, 141 to 171; 1.82, 1.77, 2.02 |
+| and no directory of a pool's job is synced. Three machines had made 202 syncs, most of them of directories | 226 to 272, 94 to 107; 2.42, 2.74, 2.49 | 233 to 255, 136 to 146; 1.71, 1.74, 1.79 |
+
+**So a Python job meets the target, and the drill misses it.** The drill takes 167 to 184 ms on 32 local machines with no pool at all, which is 1.6 to 1.9 times as long as on four, and leaves about 20 ms.
+But 35 to 110 ms pass between the submission and the 32 launchers' starts: each machine executes the command afresh, with its 55 shared libraries, and prepares the job, where local machines are forks of one launcher.
+A fork server for the command, like Python's, is the next thing to try.
+
+## Faults on real processes
+[`tests/soak/pool.py`](../tests/soak/pool.py) has two clients send drills while machines die, stall, leave and join. Of its first three runs, two gave 409 right answers and no other. The third found
+two JSON objects in one outcome: a machine that took over had first printed that the result was elsewhere. It now takes that back.
+
+We also ran 741 of the package's own tests with every job sent to a pool of one machine, and 693 passed. Of the others, 44 kill a machine. The other four ended in errors, such as the refusal of an open file; we did not trace them all.
+None had a class of the script's own, and those failed: workers pickle a class by its name in `__main__`, and cloudpickle changes the order of its attributes.
