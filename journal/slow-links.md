@@ -14,7 +14,7 @@ We built the third of these. The others were rejected by reasoning.
 - **Suspect, probe, and then compare.** A node whose link has been busy for 0.2 s and has moved under 10 MB/s asks one peer for 512 KB. If that is slow too, it asks for a trial, in which all machines take the best of three such probes from different peers at once.
   All bytes that arrive during a probe count, so a fast link that is full passes. A machine is slow if most are four times as fast. A disk is treated alike, with a small synced write as its probe.
 
-The verdict is an incident in `Standings`, like starvation. So the dealer, the placement and the choice of replicas needed no new rule.
+The verdict is an incident in `Standings`, like starvation. The dealer, the placement and the choice of replicas already go by those.
 
 ## What each step gained
 `census --synthetic 128,10,2400,3600 --smooth 8 --blocks 128,1,8,8`, with a token bucket of 20 Mbit/s each way. The eight nodes shared four cores of a busy host.
@@ -33,9 +33,12 @@ That flatters the result a little, since the others use the processor time that 
 | keeps a replica of the output | 12.48 (13.32) | 0.99 |
 | is the coordinator | 13.76 (13.84) | 1.09 |
 
-## The wrong guess
+## The wrong guesses
 We thought that it would be enough to deal the machine nothing more. The verdict came 2.7 s into the job, but transfers went on timing out for 5 to 23 s after it, while the seams and pieces that it had already made crossed its link.
 Computing its five or six windows again takes under a second on seven machines.
+
+We also ranked a slow machine for replicas with one whose disk keeps failing. A nearly full disk then took each fetch from the slow one before that was through, and a commit needed minutes.
+The story `Progress.ANearlyFullDiskDoesNotTakeAFetchFromASlowOne` caught it. A slow machine now keeps a fetch that it has begun, and ranks above a failing one.
 
 ## What is left
 - A new coordinator knows no standings. After a slow one has handed over, it takes a second trial, of 0.75 s, to find that machine again.

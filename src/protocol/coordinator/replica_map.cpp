@@ -24,6 +24,7 @@ ReplicaMap::ReplicaMap(const FailureDetector& detector, const Standings& standin
       present_(view.members.size()),
       up_to_date_(view.members.size()),
       places_(places_by_name(view)) {
+  std::size_t welcome_and_staying = 0;
   for (MachineId machine; machine.value < view.members.size(); machine = machine + 1) {
     const PeerState& peer = detector.of(view.member(machine));
     if (!detector.present(peer)) continue;
@@ -36,6 +37,12 @@ ReplicaMap::ReplicaMap(const FailureDetector& detector, const Standings& standin
     (replicas == Standing::Replicas::none ? flapping_ : targets_).push_back(machine);
     if (replicas == Standing::Replicas::welcome) preferred_.push_back(machine);
     if (replicas != Standing::Replicas::none && !heartbeat.leaving) staying_.push_back(machine);
+    if (replicas == Standing::Replicas::if_too_few && !heartbeat.leaving) slow_.push_back(machine);
+    if (replicas == Standing::Replicas::welcome && !heartbeat.leaving) ++welcome_and_staying;
+  }
+  if (welcome_and_staying < 2) {
+    preferred_.insert(preferred_.end(), slow_.begin(), slow_.end());
+    std::ranges::sort(preferred_);
   }
   spare_leavers();
   if (record.commit) find_sources(*record.commit);

@@ -31,6 +31,8 @@ class ReplicaMap {
   const std::vector<MachineId>& targets() const { return targets_; }
   const std::vector<MachineId>& preferred() const { return preferred_; }
   const std::vector<MachineId>& flapping() const { return flapping_; }
+  // The targets that stay, and whose only flaw is a slow link or disk.
+  const std::vector<MachineId>& slow() const { return slow_; }
   // The targets that have had no notice. The others are targets only while these are too few.
   const std::vector<MachineId>& staying() const { return staying_; }
   std::vector<MachineId> staying_holders(Hash manifest) const;
@@ -57,6 +59,7 @@ class ReplicaMap {
   std::vector<MachineId> targets_;
   std::vector<MachineId> preferred_;
   std::vector<MachineId> flapping_;
+  std::vector<MachineId> slow_;
   std::vector<MachineId> staying_;
 };
 

@@ -19,6 +19,7 @@ struct Standing {
   Duration probation{};
   enum class Replicas : std::uint8_t {
     welcome,
+    if_too_few,  // It is slow but sure, so it is welcome unless two others are.
     if_no_other,
     none,  // Its links keep failing, so waiting for it could hold up the job for ever.
   };

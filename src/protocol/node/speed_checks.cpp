@@ -39,11 +39,13 @@ void SpeedChecks::probe_link(std::uint64_t serial) const {
                      Ping{context_.self.address, serial, SpeedCheck::probe_bytes, Lane::bulk});
 }
 
+// Probes must not pile up on a disk that is slow, so one that is overdue stands for the next too.
 void SpeedChecks::probe_disk(std::uint64_t serial) {
+  if (std::exchange(disk_probe_, serial) != 0) return;
   replica_manager_.store().put(Blob::of(replica_manager_.disk().make_probe()), [](bool) {});
-  replica_manager_.sync_store([this, serial](bool) {
+  replica_manager_.sync_store([this](bool) {
     context_.advance_clock();
-    disk_.on_probed(serial);
+    disk_.on_probed(std::exchange(disk_probe_, 0));
   });
 }
 

@@ -26,6 +26,7 @@ class SpeedChecks {
   ReplicaManager& replica_manager_;
   SpeedCheck link_;
   SpeedCheck disk_;
+  std::uint64_t disk_probe_ = 0;  // the serial of the one that the disk has yet to answer
 };
 
 }  // namespace bw
