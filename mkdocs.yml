@@ -71,11 +71,15 @@ nav:
       - docs/how-do-i.md
       - Analyse:
           - docs/library.md
+          - docs/tasks.md
+          - docs/compute.md
+          - docs/apply.md
           - docs/stencils.md
           - docs/labelling.md
           - docs/merge-trees.md
           - docs/particles.md
           - Find eddies in a model's output: docs/model-grids.md
+          - docs/tracks.md
       - Read and write:
           - docs/datasets.md
           - docs/axes.md
@@ -89,6 +93,7 @@ nav:
           - docs/check.md
       - Run:
           - docs/notebooks.md
+          - docs/pool.md
           - Run under Slurm, or on any cluster: docs/cluster.md
           - Run in the cloud, from S3: docs/cloud.md
           - Keep the ledger in etcd: docs/ledger.md
@@ -111,6 +116,8 @@ nav:
           - docs/spec/fields.md
           - docs/spec/census.md
           - docs/spec/grids.md
+          - docs/spec/tracks.md
+          - docs/spec/append-note.md
           - docs/spec/command-line.md
           - docs/spec/drill.md
   - Design:

@@ -47,6 +47,10 @@ Each bug has a page of its own in [bugs/](bugs/README.md).
 | [standing](standing.md) | One rule says what a machine that has failed may be given, and its first three silences are excused. One class judges the workers. |
 | [blocked-worker](blocked-worker.md) | A worker that is blocked outside any callback is replaced, and no thread is still starting when a node first forks. |
 | [launches](launches.md) | Saved work belongs to one launch, unless the job is closed. A ticket says which launch a process is of, and nothing watches the analyst's code. |
+| [notices](notices.md) | A machine that gets SIGTERM is emptied, and a compare-and-swap lets it go. |
+| [going-back](going-back.md) | Blocks with no live copy are computed again, in a new lineage. |
+| [counting-sides](counting-sides.md) | In a partition, a challenger counts its whole side. |
+| [one-decision-to-resume](one-decision-to-resume.md) | One pure function decides between starting, continuing, reusing and refusing. |
 
 ## Checkpoints and storage
 | page | decision |
@@ -62,6 +66,7 @@ Each bug has a page of its own in [bugs/](bugs/README.md).
 | [marking-commits](marking-commits.md) | A node syncs a mark of each commit before it acts on it, so that a ledger restored from a backup is refused. |
 | [serialization](serialization.md) | We have our own serializer, so that equal values give equal bytes and large ones are not copied. |
 | [memory](memory.md) | Processes measure what they use, and spill the blocks that will run last. The census keeps its windows, since ghosts cannot be spilled. |
+| [lasting-copy](lasting-copy.md) | Commits are copied to a place that outlasts the machines, so any fleet can go on. |
 
 ## Rounds and merges
 | page | decision |
@@ -87,6 +92,8 @@ Each bug has a page of its own in [bugs/](bugs/README.md).
 | [stragglers](stragglers.md) | The operating system's figures say which machine is starved. Running its blocks twice gained nothing over evicting it. |
 | [dealing](dealing.md) | A long record is dealt out in segments to whoever is idle, and a commit is its finished prefix. The scan only predicts, and hashes decide. |
 | [sliding-workers](sliding-workers.md) | A worker runs one window as a small job of its own, and keeps nothing between tasks. |
+| [late-machines](late-machines.md) | A job begins with the machines that are there, and gives work to later ones. |
+| [slow-links](slow-links.md) | A slow link or disk is found by a trial, and costs its machine all work and roles. |
 
 ## Processes, the network and security
 | page | decision |
@@ -100,6 +107,8 @@ Each bug has a page of its own in [bugs/](bugs/README.md).
 | [private-files](private-files.md) | Files are private by default, a directory that others can write to is refused, and a folder's mode says whether it is shared. |
 | [operators](operators.md) | `--from-start` acts only on a job that has stopped, and a machine refuses a ledger that is older than one it has seen. |
 | [slurm](slurm.md) | Each node has a Slurm step of its own, and stores are on the shared file system by default. |
+| [sessions](sessions.md) | One state machine runs a series of jobs, for a script and for a pool. |
+| [pool](pool.md) | Machines wait for jobs, which travel as values through a private directory. |
 
 ## Reading input
 | page | decision |
@@ -159,6 +168,11 @@ Each bug has a page of its own in [bugs/](bugs/README.md).
 | [quiet-mistakes](quiet-mistakes.md) | Plausible programs that gave a wrong answer with status 0 are now refused or made right. |
 | [progress-and-time-by-step](progress-and-time-by-step.md) | Workers show what they are doing in shared memory, and the launcher samples that for the bar and the report. |
 | [report](report.md) | Blocks' costs and rounds' times reach the launcher through shared memory. |
+| [apply](apply.md) | `apply` divides a dimension only on the analyst's word. |
+| [compute](compute.md) | An expression is evaluated once, into exact chunks. |
+| [wider-reduce](wider-reduce.md) | One reduction serves weights, quantiles, classes and Datasets. |
+| [overlap-rims](overlap-rims.md) | A depth is checked on the rims of each block. |
+| [tasks](tasks.md) | Fifteen common tasks beside Dask. |
 
 ## The census
 | page | decision |
@@ -177,6 +191,10 @@ Each bug has a page of its own in [bugs/](bugs/README.md).
 | [model-grids](model-grids.md) | A model's grid is one more source of east and north velocities, with its geometry shared by a machine's workers. |
 | [reading-what-a-file-says](reading-what-a-file-says.md) | The census takes axes, holes, units and directions from the description, and asks for one option where a file does not say. |
 | [census-labels](census-labels.md) | Labels are compressed straight from their runs of cells, and matplotlib draws the map from the finished catalog. |
+| [north-fold](north-fold.md) | Every tripolar fold is a half turn of the indices, which is found from the coordinates. |
+| [eddy-atlas](eddy-atlas.md) | Links, measured variables and several thresholds come from one pass. |
+| [appending](appending.md) | A part of a record is selected, and a catalog is extended by new files. |
+| [tracks](tracks.md) | Trajectories come from an external sort, whose merge is the file's writer. |
 
 ## Testing
 | page | decision |

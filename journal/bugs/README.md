@@ -5,7 +5,7 @@ the attempts that failed, its test, what a reviewer tried against the fix, and t
 and by how likely a user is to meet it.
 The open ones are the [known issues](../../docs/known-issues.md). `tools/bug_index.py` writes this page.
 
-Of 731 bugs, 723 are fixed and 8 are open.
+Of 731 bugs, 725 are fixed and 6 are open.
 
 ## A replica counts only on evidence, and a job is done only when its own output is published
 
@@ -583,8 +583,6 @@ Of 731 bugs, 723 are fixed and 8 are open.
 | bug | kind | rank | state |
 | --- | --- | --- | --- |
 | [A standby that is paused for a moment loses the coordinator's role to the next in line](a-paused-standby-loses-the-role-to-the-next-in-line.md) | broken promise | 3 | open |
-| [Among three large sides of a partition, the role keeps moving](the-role-keeps-moving-among-three-large-sides.md) | broken promise | 3 | open |
-| [In a partition of more than 16 machines, the smaller side can keep the role](the-smaller-side-keeps-the-role-in-a-large-job.md) | broken promise | 3 | open |
 | [A network that dropped large packets was never noticed](black-hole-between-replica-partners-is-never-noticed.md) | hang | 1 | fixed |
 | [A coordinator that could not write the ledger was never replaced](coordinator-that-cannot-write-the-ledger-is-never-replaced.md) | hang | 1 | fixed |
 | [On Debian, `--listen $(hostname)` left the job on one machine](debians-host-name-leaves-the-job-on-one-machine.md) | broken promise | 1 | fixed |
@@ -662,7 +660,9 @@ Of 731 bugs, 723 are fixed and 8 are open.
 | [The sweeper's share of a script's memory was not counted](sweepers-memory-is-not-counted.md) | broken promise | 3 | fixed |
 | [In a one-way partition, the role went back and forth for ever](the-role-goes-back-and-forth-in-a-one-way-partition.md) | hang | 3 | fixed |
 | [In a partition of more than 16 machines, the smaller side could take the role, again and again](the-role-goes-back-and-forth-in-a-partition.md) | hang | 3 | fixed |
+| [Among three large sides of a partition, the role keeps moving](the-role-keeps-moving-among-three-large-sides.md) | broken promise | 3 | fixed |
 | [The simulator takes a search for lost shards for a hang](the-simulator-takes-a-search-for-lost-shards-for-a-hang.md) | hang | 3 | fixed |
+| [In a partition of more than 16 machines, the smaller side can keep the role](the-smaller-side-keeps-the-role-in-a-large-job.md) | broken promise | 3 | fixed |
 | [Two bad machines failed a sound job](two-bad-machines-fail-a-sound-job.md) | broken promise | 3 | fixed |
 | [A new worker could outlive its launcher](worker-outlives-its-launcher.md) | broken promise | 3 | fixed |
 | [A worker that /proc did not show hung the job](worker-that-proc-does-not-show-hangs-the-job.md) | hang | 3 | fixed |
