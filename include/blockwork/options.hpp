@@ -65,7 +65,7 @@ struct RunOptions {
   // The most that a machine keeps of its datasets' chunks. The default is a third of its memory.
   std::optional<std::uint32_t> read_cache_mb;
   double failure_timeout_seconds = 1.5;  // how long a machine may go unheard
-  double grace_seconds = 25;             // how long a machine may take to leave after SIGTERM
+  double grace_seconds = 20;             // how long a machine may take to leave after SIGTERM
   // Prints the outcome as JSON. It is off because people read the default; turn it on for a script.
   // It changes only the form, so nothing was measured and it has no journal entry.
   bool json = false;
