@@ -25,8 +25,7 @@ ocean = xr.Dataset({"u": (dims, u), "v": (dims, v), "sst": (dims, height - 4 * v
 # The analysis. On a cluster, the labels need a folder that every machine can read.
 EDGES = np.linspace(-1.1, 1.1, 12)
 eddies = bw.census(ocean[["u", "v"]], labels="labels.zarr").set_index("id")
-ids = xr.open_dataset("labels.zarr", mask_and_scale=False).eddy.isel(depth=0, drop=True)
-ids = ids.drop_vars(["time", "i", "j", "x", "y"]).rename(j="y", i="x")
+ids = bw.open_labels("labels.zarr", like=ocean)
 
 
 def binned(ids, sst, y, x):

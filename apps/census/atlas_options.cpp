@@ -39,7 +39,7 @@ std::string replaced(std::string text, const std::string& mark, const std::strin
 
 // Calls `visit(option, path)` for each path that is given.
 void for_each_path(OutputPaths& paths, const auto& visit) {
-  visit("the catalog", paths.catalog);
+  if (!paths.catalog.empty()) visit("the catalog", paths.catalog);
   if (paths.labels) visit("--labels", *paths.labels);
   if (paths.links) visit("--links", *paths.links);
   if (paths.map) visit("--map", *paths.map);

@@ -11,7 +11,7 @@ namespace census {
 
 // Where the outputs go. As the user gives them, they may have {sigma} or {threshold} in them.
 struct OutputPaths {
-  std::string catalog;
+  std::string catalog;  // empty for one in memory
   std::optional<std::string> labels{};
   std::optional<std::string> links{};
   std::optional<std::string> map{};

@@ -1,4 +1,4 @@
-// The command lines of `blockwork census` and `blockwork synth`.
+// The command lines of `blockwork census` and `blockwork synth`. Python gives the same words.
 
 #include "census/census.hpp"
 
@@ -105,7 +105,8 @@ void add_input_options(CLI::App& app, bw::ModelOptions& input) {
 
 struct Request {
   std::vector<std::string> files;
-  std::vector<std::string> originals;  // if `files` are a copy, as Python makes of a Dataset
+  std::optional<bw::Dataset> dataset;  // these two are as in Call
+  std::string python;
   bw::ModelOptions input;
   std::vector<std::string> select;
   std::optional<std::string> synthetic;
@@ -124,9 +125,7 @@ struct Request {
     app.add_option("FILE", files,
                    "NetCDF files or Zarr stores, in order of time; and any grid file. "
                    "A quoted pattern, or @LIST with a name on each line, stands for many");
-    app.add_option("--copy-of", originals)->allow_extra_args(false)->group("");
-    app.add_option("-o,--output", catalog, "the catalog to write: .csv, .parquet, .nc or .zarr")
-        ->required();
+    app.add_option("-o,--output", catalog, "the catalog to write: .csv, .parquet, .nc or .zarr");
     // It is off because a run replaces its outputs. Give it when the record has grown, and the job
     // costs only the new snapshots (journal/appending.md).
     app.add_flag(
@@ -156,8 +155,22 @@ struct Request {
     add_seed(app, seed);
   }
 
+  void parse(const std::vector<std::string>& words, bool needs_output) {
+    CLI::App app("Lists every eddy core in every snapshot, and links them into tracks.",
+                 "blockwork census");
+    describe(app);
+    app.get_option("--output")->required(needs_output);
+    arguments::parse(app, words);
+    require(!catalog.empty() || !needs_output, "--output must end in .csv, .parquet, .nc or .zarr");
+    check();
+    atlas.set_criteria(criteria);
+    if (blocks) layout.blocks = parse_shape(*blocks, "--blocks");
+    files = bw::detail::expand_arguments(files);
+  }
+
   void check() const {
-    require(files.empty() == synthetic.has_value(),
+    require(!append || !catalog.empty(), "--append needs the --output that it is to extend");
+    require((files.empty() && !dataset) == synthetic.has_value(),
             "give either input files or --synthetic T,Z,Y,X");
     require(!synthetic || !(input.describes_grid() || input.leading || input.units),
             "--ssh, --x, --stagger, --components, --mask, --leading and --units are for files, not "
@@ -179,7 +192,7 @@ struct Request {
   bw::Provenance provenance(const Input& opened) const {
     bw::Provenance all{.settings = {{"smooth", std::to_string(criteria.smooth)},
                                     {"min-cells", std::to_string(criteria.min_cells)}},
-                       .inputs = originals.empty() ? files : originals};
+                       .inputs = files};
     all.settings.merge(atlas_settings(criteria, input));
     if (synthetic) all.settings["seed"] = std::to_string(seed);
     if (!opened.announcements.empty() && !opened.announcements.front().empty()) {
@@ -196,6 +209,7 @@ struct Request {
   }
 
   Input open(Headers headers, Appender& appender) const {
+    if (dataset) return open_dataset(*dataset, input, selection(appender));
     if (!synthetic) return open_input(files, input, headers, selection(appender));
     Input made{make_synthetic(parse_shape(*synthetic, "--synthetic"), seed), input.zero_is_land};
     made.source->measured = measured_velocities(input.measure);
@@ -206,8 +220,13 @@ struct Request {
 Outputs declare_outputs(const OutputPaths& paths, const CensusConfig& config,
                         const std::optional<Python>& python, std::int64_t first_snapshot) {
   Source& source = config.source;
-  Outputs outputs{declare_catalog(paths.catalog, source.axes(), source.measured, first_snapshot),
-                  paths.labels};
+  Outputs outputs{.labels = paths.labels};
+  if (paths.catalog.empty()) {
+    outputs.catalog = declare_catalog(source.axes(), source.measured);
+  } else {
+    outputs.catalog =
+        declare_catalog(paths.catalog, source.axes(), source.measured, first_snapshot);
+  }
   if (paths.links) outputs.links = declare_links(*paths.links);
   if (paths.map && python) {
     outputs.map = declare_map(*paths.map, *python, source, config.criteria.zero_is_land);
@@ -215,70 +234,110 @@ Outputs declare_outputs(const OutputPaths& paths, const CensusConfig& config,
   return outputs;
 }
 
-// Python reads each catalog back, and tells it by this from a file that has taken its name.
-std::string summaries_of(std::span<const Outputs> outputs) {
-  std::string all;
-  for (const Outputs& one : outputs) {
-    const bw::Bytes summary = one.catalog.output()->summary();
-    const std::vector<std::uint8_t> bytes(summary.text().begin(), summary.text().end());
-    all += fmt::format("{}{:02x}", all.empty() ? "" : ",", fmt::join(bytes, ""));
-  }
-  return all;
-}
-
-void run(Request& request, bw::RunOptions options, Headers headers) {
-  const std::vector<OutputPaths> paths = request.paths();
-  const std::optional<Python> python =
-      request.map ? std::optional(Python::with_matplotlib()) : std::nullopt;
-  Appender appender(request.append, paths, request.criteria, request.input);
-  const Input input = request.open(headers, appender);
-  const std::unique_ptr<Source>& source = input.source;
-  request.criteria.zero_is_land = input.zero_is_land;
-  std::ranges::copy(input.announcements, std::back_inserter(options.announcements));
-  if (request.append) options.announcements.push_back(appender.announcement());
-  CensusConfig config{*source, request.criteria,
-                      choose_layout(*source, request.criteria, request.layout, options.resources()),
-                      request.provenance(input)};
-  const Layout& layout = config.layout;
-  if (layout.stages.single) source->offer_margin(layout.stages.ghost_width);
-  if (!options.read_cache_mb) options.read_cache_mb = layout.cache_megabytes;
-  if (!layout.warning.empty()) options.announcements.push_back(layout.warning);
-
-  std::vector<Outputs> outputs;
-  outputs.reserve(paths.size());
-  for (const OutputPaths& one : paths) {
-    outputs.push_back(declare_outputs(one, config, python, appender.first_snapshot()));
-    if (!request.synthetic) appender.prepare(outputs.back(), outputs.size() - 1, input);
-  }
-  run_census_plan(config, outputs, std::move(options), [&](bw::Result& result) {
-    std::int64_t eddies = 0;
-    for (const Outputs& one : outputs) eddies += one.catalog.row_count();
-    result.notes["eddies"] = eddies;
-    result.notes["blocks"] = fmt::format("{}", fmt::join(config.layout.grid.blocks, ","));
-    result.notes["windows"] = bw::Decomposition(config.layout.grid).window_count();
-    result.notes["catalog"] = request.catalog;
-    if (std::getenv("BLOCKWORK_NOTE_SUMMARY") != nullptr) {
-      result.notes["summary"] = summaries_of(outputs);
+// One plan for a request, with all that its callbacks refer to.
+class PlannedCensus : public Census {
+ public:
+  PlannedCensus(Request request, const bw::RunOptions& options, Headers headers)
+      : request_(std::move(request)),
+        paths_(request_.paths()),
+        python_(request_.map ? std::optional(Python::with_matplotlib(request_.python))
+                             : std::nullopt),
+        appender_(request_.append, paths_, request_.criteria, request_.input),
+        input_(request_.open(options.check ? Headers::all : headers, appender_)),
+        config_(configure(options)) {
+    const Layout& layout = config_.layout;
+    if (layout.stages.single) input_.source->offer_margin(layout.stages.ghost_width);
+    for (const OutputPaths& one : paths_) {
+      outputs_.push_back(declare_outputs(one, config_, python_, appender_.first_snapshot()));
+      if (request_.synthetic || one.catalog.empty()) continue;
+      appender_.prepare(outputs_.back(), outputs_.size() - 1, input_);
     }
-    if (request.atlas.links) result.notes["links"] = *request.atlas.links;
-    if (request.labels) result.notes["labels"] = *request.labels;
+    plan_ = declare_plan(config_, outputs_);
+  }
+
+  const bw::detail::Plan& plan() const override { return *plan_.steps; }
+
+  void complete(bw::RunOptions& options) const override {
+    const Layout& layout = config_.layout;
+    std::ranges::copy(input_.announcements, std::back_inserter(options.announcements));
+    if (request_.append) options.announcements.push_back(appender_.announcement());
+    if (!layout.warning.empty()) options.announcements.push_back(layout.warning);
+    // Computed cells may come from any number of files, of which the layout knows nothing.
+    if (!options.read_cache_mb && !input_.source->pays_for_each_read())
+      options.read_cache_mb = layout.cache_megabytes;
+    options.finish_may_change_outputs = false;
+  }
+
+  void finish(bw::Result& result) const override {
+    std::int64_t eddies = 0;
+    for (const Catalog& one : catalogs(result)) eddies += one.row_count;
+    result.notes["eddies"] = eddies;
+    result.notes["blocks"] = fmt::format("{}", fmt::join(config_.layout.grid.blocks, ","));
+    result.notes["windows"] = bw::Decomposition(config_.layout.grid).window_count();
+    if (!request_.catalog.empty()) result.notes["catalog"] = request_.catalog;
+    if (request_.atlas.links) result.notes["links"] = *request_.atlas.links;
+    if (request_.labels) result.notes["labels"] = *request_.labels;
+  }
+
+  std::vector<Catalog> catalogs(const bw::Result& result) const override {
+    return plan_.catalogs(result);
+  }
+
+ private:
+  CensusConfig configure(const bw::RunOptions& options) const {
+    Criteria criteria = request_.criteria;
+    criteria.zero_is_land = input_.zero_is_land;
+    return {*input_.source, criteria,
+            choose_layout(*input_.source, criteria, request_.layout, options.resources()),
+            request_.provenance(input_)};
+  }
+
+  Request request_;
+  std::vector<OutputPaths> paths_;
+  std::optional<Python> python_;
+  Appender appender_;
+  Input input_;
+  CensusConfig config_;
+  std::vector<Outputs> outputs_;
+  DeclaredPlan plan_;
+};
+
+void run(const Request& request, bw::RunOptions options, Headers headers) {
+  const PlannedCensus census(request, options, headers);
+  census.complete(options);
+  const bw::detail::Running running(census.plan());
+  bw::detail::or_exit<bw::Result>([&] {
+    return bw::detail::launch(census.plan(), options, std::bind_front(&Census::finish, &census));
   });
 }
 
 }  // namespace
 
-int main(bw::RunOptions options) {
+std::unique_ptr<Census> Census::declare(const Call& call, const bw::RunOptions& options) {
   Request request;
-  CLI::App app("Lists every eddy core in every snapshot, and links them into tracks.",
-               "blockwork census");
+  request.dataset = call.dataset;
+  request.python = call.python;
+  request.parse(call.words, /*needs_output=*/false);
+  return std::make_unique<PlannedCensus>(std::move(request), options,
+                                         call.reads_all_headers ? Headers::all : Headers::few);
+}
+
+std::vector<std::string> Census::option_names() {
+  Request request;
+  CLI::App app;
+  app.set_help_flag();
   request.describe(app);
-  arguments::parse(app, options.arguments);
-  request.check();
-  request.atlas.set_criteria(request.criteria);
-  if (request.blocks) request.layout.blocks = parse_shape(*request.blocks, "--blocks");
-  request.files = bw::detail::expand_arguments(request.files);
+  std::vector<std::string> names;
+  for (const CLI::Option* option : app.get_options())
+    std::ranges::copy(option->get_lnames(), std::back_inserter(names));
+  return names;
+}
+
+int main(const bw::RunOptions& options) {
+  Request request;
+  request.parse(options.arguments, /*needs_output=*/true);
   const bw::detail::SecondPlan second([&] { run(request, options, Headers::all); });
-  run(request, options, options.check ? Headers::all : Headers::few);
+  run(request, options, Headers::few);
   return 0;
 }
 

@@ -6,13 +6,15 @@
 #include <blockwork/io/table.hpp>
 
 #include "census/append/sequel.hpp"
-#include "census/catalog.hpp"
+#include "census/catalog_in_memory.hpp"
 
 namespace census {
 
+using CatalogFile = bw::TableOutput<Row>;
+
 // What a census writes for one of its thresholds. All thresholds have the same kinds of output.
 struct Outputs {
-  bw::TableOutput<Row> catalog;
+  std::variant<CatalogInMemory, CatalogFile> catalog;
   std::optional<std::string> labels{};  // the path
   std::optional<bw::TableOutput<bw::LabelLink>> links{};
   std::optional<bw::detail::TailFile> map{};

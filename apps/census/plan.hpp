@@ -1,10 +1,9 @@
 #pragma once
 
-#include <blockwork/options.hpp>
-#include <blockwork/result.hpp>
 #include <functional>
 
 #include "census/criteria.hpp"
+#include "census/embedded.hpp"
 #include "census/layout.hpp"
 #include "census/outputs.hpp"
 
@@ -17,9 +16,13 @@ struct CensusConfig {
   bw::Provenance provenance{};  // the settings and the inputs
 };
 
-// Runs the census, and calls `finish` once all has been written. There are `outputs` for each of
-// Criteria::cutoffs.
-void run_census_plan(const CensusConfig& config, std::span<const Outputs> outputs,
-                     bw::RunOptions options, const std::function<void(bw::Result&)>& finish);
+struct DeclaredPlan {
+  std::shared_ptr<const bw::detail::Plan> steps;
+  // Of the finished job. Throws bw::JobFailed unless they are whole.
+  std::function<std::vector<Catalog>(const bw::Result&)> catalogs;
+};
+
+// There are `outputs` for each of Criteria::cutoffs. Both arguments must outlive the result.
+DeclaredPlan declare_plan(const CensusConfig& config, std::span<const Outputs> outputs);
 
 }  // namespace census

@@ -3,6 +3,7 @@
 #include <blockwork/errors.hpp>
 
 #include "census/census.hpp"
+#include "census/embedded.hpp"
 
 namespace census {
 namespace {
@@ -14,7 +15,9 @@ namespace {
 
 }  // namespace
 
-int main(bw::RunOptions) { refuse(); }
+int main(const bw::RunOptions&) { refuse(); }
+std::unique_ptr<Census> Census::declare(const Call&, const bw::RunOptions&) { refuse(); }
+std::vector<std::string> Census::option_names() { refuse(); }
 int synth_main(const std::vector<std::string>&) { refuse(); }
 
 }  // namespace census

@@ -10,8 +10,6 @@
 #include "io/rereadable.hpp"
 #include "io/variable_layout.hpp"
 #include "objects/access.hpp"
-#include "objects/signed_urls.hpp"
-#include "objects/url.hpp"
 
 namespace bw {
 namespace {
@@ -165,10 +163,6 @@ Rereadable Dataset::rereadable() const {
     for (std::size_t i = 0; i < file.variables().size(); ++i) input.add(file.index(), i);
   }
   return input.rereadable();
-}
-
-std::string signed_url(const std::string& url) {
-  return objects::is_web(url) ? objects::with_signature(url) : url;
 }
 
 void set_bucket_alias(const std::string& alias, const std::string& settings) {

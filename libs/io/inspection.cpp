@@ -329,6 +329,8 @@ Bytes decompress(const Bytes& packed) {
   return bytes;
 }
 
+FileIndex with_coordinates(FileIndex header) { return completed(std::move(header), 1); }
+
 FileIndex inspect_listed(const InputFile& file) {
   return completed(inspect_netcdf(file), SIZE_MAX);
 }

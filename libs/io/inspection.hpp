@@ -11,6 +11,9 @@ namespace bw::io {
 // several. Any thread may call it. Throws BadInput.
 FileIndex inspect_listed(const InputFile& file);
 
+// Completes the header of a file whose 1-D variables are in memory, as an inspection would.
+FileIndex with_coordinates(FileIndex header);
+
 // One opening (see FileIndex) of a dataset of so many files.
 class Opening {
  public:

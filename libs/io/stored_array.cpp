@@ -14,6 +14,7 @@
 #include "io/reorder.hpp"
 #include "io/rereadable.hpp"
 #include "io/stretch.hpp"
+#include "io/supplied_file.hpp"
 #include "objects/url.hpp"
 
 namespace bw::io {
@@ -37,9 +38,8 @@ std::int64_t band_length(std::int64_t length, std::int64_t step_bytes, bool must
 
 // Uncompressed chunks can be read in parts, so large ones are cut into bands of whole rows. The
 // bands of all chunks form one regular grid.
-Coords unit_of_reading(const Storage& storage) {
+Coords band_of(const Storage& storage) {
   Coords unit = storage.chunk_shape;
-  if (!storage.codecs.empty() || std::holds_alternative<InMemory>(storage.chunks)) return unit;
   const Coords strides = c_strides(unit, storage.encoding.cell_bytes());
   int axis = 0;
   for (; strides[axis] > max_band_bytes; ++axis) unit[axis] = 1;
@@ -71,6 +71,7 @@ StoredArray::StoredArray(std::shared_ptr<const FileIndex> file, std::size_t vari
       variable_(variable),
       name_(file_->variables.at(variable).name),
       storage_(file_->storage.at(variable)),
+      supplier_(supplier_of(file_, variable)),
       encoding_(storage_.encoding),
       opening_(file_->opening) {
   if (!storage_.unreadable.empty()) {
@@ -86,7 +87,7 @@ StoredArray::StoredArray(std::shared_ptr<const FileIndex> file, std::size_t vari
       to_bytes(file_->path, file_->version.stamp, file_->opening, name_, file_->is_stretch);
   id_ = XXH3_64bits(identity.data(), identity.size());
   shape_ = storage_.shape;
-  chunk_shape_ = unit_of_reading(storage_);
+  chunk_shape_ = is_compressed() || is_in_memory() ? storage_.chunk_shape : band_of(storage_);
   chunk_counts_ = count_chunks(shape_, chunk_shape_);
   strides_ = c_strides(chunk_shape_, encoding().cell_bytes());
 }
@@ -120,8 +121,15 @@ const std::string& StoredArray::path_of(std::int64_t chunk) const {
   return stretch_ == nullptr ? file_->path : stretch_->files()[object_of(chunk)].path;
 }
 
-bool StoredArray::is_compressed() const { return !storage_.codecs.empty(); }
-bool StoredArray::is_remote() const { return !is_in_memory() && objects::is_url(file_->path); }
+bool StoredArray::is_compressed() const {
+  return supplier_ != nullptr ? !supplier_->chunk_boundaries.empty() : !storage_.codecs.empty();
+}
+
+bool StoredArray::is_remote() const {
+  if (supplier_ != nullptr) return supplier_->is_remote;
+  return !is_in_memory() && objects::is_url(file_->path);
+}
+
 bool StoredArray::is_in_memory() const { return std::holds_alternative<InMemory>(storage_.chunks); }
 
 void StoredArray::check_unchanged() const {
@@ -217,6 +225,7 @@ ChunkLocation StoredArray::locate_stored(const Coords& position) const {
 }
 
 ChunkLocation StoredArray::locate(std::int64_t chunk) const {
+  if (supplier_ != nullptr) throw std::logic_error("a supplied variable has no stored chunks");
   const Coords first = chunk_box(chunk).lower;
   const Coords& stored_shape = storage_.chunk_shape;
   Coords position = first;

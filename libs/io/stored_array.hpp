@@ -14,6 +14,7 @@ namespace bw::io {
 struct FileIndex;
 struct Storage;
 class Stretch;
+struct Supplier;
 
 // Where the stored bytes of a chunk are.
 struct ChunkLocation {
@@ -60,6 +61,9 @@ class StoredArray {
   bool is_compressed() const;
   // True if the cells came with the file's header. Then load() does no I/O.
   bool is_in_memory() const;
+  // Null unless its cells come from one (supplied_file.hpp). Then no chunk can be located or
+  // loaded.
+  const Supplier* supplier() const { return supplier_; }
   // True if they must come from an object store or a web server.
   bool is_remote() const;
   // The object that holds a chunk, as a number, and how many chunks one holds at most.
@@ -106,6 +110,7 @@ class StoredArray {
   const std::string& name_;
   const Storage& storage_;
   const Stretch* stretch_ = nullptr;  // if its chunks lie in the files of one
+  const Supplier* supplier_;
   Encoding encoding_;
   std::uint64_t id_ = 0;
   std::uint64_t opening_;  // since which a listing must have been made, if it is to count

@@ -7,6 +7,7 @@
 
 #include "io/file_index.hpp"
 #include "io/rereadable.hpp"
+#include "io/supplied_file.hpp"
 #include "io/variable_layout.hpp"
 #include "objects/url.hpp"
 
@@ -87,6 +88,14 @@ std::vector<std::int64_t> Variable::chunk_boundaries(int axis) const {
     boundaries.insert(segment.box.lower[axis]);
     const auto stored = static_cast<int>(segment.axes[axis]);
     if (stored == new_axis) continue;
+    if (segment.array->supplier() != nullptr && segment.array->is_compressed()) {
+      for (const std::int64_t start : segment.array->supplier()->chunk_boundaries[stored]) {
+        const std::int64_t cell = segment.box.lower[axis] + start - segment.origin[stored];
+        if (cell > segment.box.lower[axis] && cell < segment.box.upper[axis])
+          boundaries.insert(cell);
+      }
+      continue;
+    }
     const std::int64_t step = segment.array->chunk_shape()[stored];
     for (std::int64_t cell = segment.box.lower[axis] + step - segment.origin[stored] % step;
          cell < segment.box.upper[axis]; cell += step) {
@@ -144,7 +153,7 @@ const Encoding& Variable::encoding_at(const Coords& cell) const {
 
 double Variable::stored_bytes_per_cell(const Coords& cell) const {
   const io::Chunk chunk = layout_->chunks_in(box_of(cell))[0].chunk;
-  if (!chunk.array->is_compressed())
+  if (!chunk.array->is_compressed() || chunk.array->supplier() != nullptr)
     return static_cast<double>(chunk.array->encoding().cell_bytes());
   return static_cast<double>(chunk.array->locate(chunk.index).bytes) /
          static_cast<double>(chunk.array->chunk_box(chunk.index).cells());
@@ -246,6 +255,7 @@ Rereadable Variable::rereadable() const { return rereadable_of({*this}); }
 Rereadable Variable::rereadable_of(const std::vector<Variable>& variables) {
   io::InputList input;
   for (const Variable& variable : variables) {
+    if (io::is_supplied(variable.layout())) continue;
     for (const Segment& segment : variable.layout().segments) {
       input.add(segment.array->file(), segment.array->variable());
     }

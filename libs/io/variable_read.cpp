@@ -9,6 +9,7 @@
 #include "io/cache/chunk_reader.hpp"
 #include "io/file_index.hpp"
 #include "io/reorder.hpp"
+#include "io/supplied_file.hpp"
 #include "io/variable_layout.hpp"
 
 namespace bw {
@@ -52,6 +53,10 @@ void read_rows(const Variable& variable, const detail::Cells& values, const Box&
   if (variable.layout().segments_in(box).empty()) return;
   if (values.box.lower.size() != box.lower.size() || values.box.intersect(box) != box) {
     throw std::out_of_range("the box to be read is not within the array that is to hold it");
+  }
+  if (io::is_supplied(variable.layout())) {
+    for (const ChunkView& view : variable.view(box)) convert_rows(view, values, convert);
+    return variable.release(box);
   }
   const auto read = [&](const io::VariableLayout& layout) {
     io::ChunkReader::of_this_process().for_each_view(
@@ -103,6 +108,7 @@ void Variable::read_unpacked(const detail::Cells& values, const Box& box) const 
 
 template <std::floating_point T>
 Array<T> Variable::sample(const Box& box) const {
+  if (io::is_supplied(*layout_)) return read<T>(box);
   Array<T> values(box);
   const std::vector<io::ChunkPart> parts = layout_->chunks_in(box);
   in_parallel(parts.size(), threads_to_sample(parts), [&](std::size_t i) {

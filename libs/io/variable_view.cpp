@@ -1,10 +1,13 @@
 #include "io/cache/chunk_reader.hpp"
+#include "io/supplied_file.hpp"
 
 namespace bw {
 
 using io::ChunkReader;
+using Hint = io::Supplier::Hint;
 
 std::vector<ChunkView> Variable::view(const Box& box) const {
+  if (io::is_supplied(*layout_)) return io::supplied_views(*layout_, box);
   std::vector<ChunkView> views;
   const auto keep = [&](std::size_t position, ChunkView view) {
     if (position >= views.size()) views.resize(position + 1);
@@ -15,14 +18,17 @@ std::vector<ChunkView> Variable::view(const Box& box) const {
 }
 
 void Variable::prefetch(const Box& box) const {
+  if (io::is_supplied(*layout_)) return io::hint_supplier(*layout_, Hint::prefetch, box);
   ChunkReader::of_this_process().prefetch(*layout_, box);
 }
 
 void Variable::prefetch_for_all(const Box& box) const {
+  if (io::is_supplied(*layout_)) return io::hint_supplier(*layout_, Hint::prefetch_for_all, box);
   ChunkReader::of_this_process().prefetch_for_all(*layout_, box);
 }
 
 void Variable::release(const Box& box) const {
+  if (io::is_supplied(*layout_)) return io::hint_supplier(*layout_, Hint::release, box);
   ChunkReader::of_this_process().release(*layout_, box);
 }
 

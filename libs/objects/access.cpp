@@ -46,12 +46,10 @@ Settings settings_of(const std::string& bucket) {
   if (bucket.find('~') == std::string::npos) return {};
   const std::string own = Shared<State>::with([&](State& state) { return state.aliases[bucket]; });
   try {
-    if (!own.empty()) return nlohmann::json::parse(own);
-    return nlohmann::json::parse(variable("BLOCKWORK_S3_ALIASES")).at(bucket);
+    return nlohmann::json::parse(own);
   } catch (const nlohmann::json::exception&) {  // whose message may quote a key
     throw BadInput("s3://" + bucket +
-                   " stands for a bucket as a script has opened it; run that script again, or set "
-                   "BLOCKWORK_S3_ALIASES");
+                   " stands for a bucket as a script has opened it; run that script again");
   }
 }
 

@@ -115,7 +115,6 @@ void bind_variable(nb::module_& module) {
 
 void bind_dataset(nb::module_& module) {
   module.def("expand_urls", &bw::expand_urls, nb::call_guard<Interruptible>());
-  module.def("signed_url", &bw::signed_url);
   module.def("set_bucket_alias", &bw::set_bucket_alias);
   nb::class_<bw::DataFile>(module, "DataFile")
       .def("attributes", [](const bw::DataFile& self) { return to_python(self.attributes()); })

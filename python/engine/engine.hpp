@@ -26,6 +26,8 @@ struct Job : bw::Job<State> {
   std::uint32_t slot_count = 0;  // see Slot
   std::optional<bw::Sliding<State>> sliding;
   std::optional<bw::JoinedWindows<Value>> joined;
+  // Set if the whole plan is that of a C++ job, whose blocks hold no State.
+  std::optional<bw::Provenance> adopted;
 };
 
 // A call guard that lets Ctrl-C end a wait for an object store, if it is to raise
@@ -38,6 +40,7 @@ class Interruptible {
   std::optional<bw::InterruptWatch> watch_;
 };
 
+void bind_census(nb::module_& module);
 void bind_datasets(nb::module_& module);
 void bind_description(nb::module_& module);
 void bind_fields(nb::module_& module);
@@ -53,6 +56,7 @@ void bind_outputs(nb::module_& module, nb::class_<Job>& job);
 void bind_launch(nb::module_& module, nb::class_<Job>& job);
 void bind_sliding(nb::class_<Job>& job);
 void bind_statistics(nb::module_& module);
+void bind_supplied_files(nb::module_& module);
 void bind_tracks(nb::module_& module);
 void swap_ghosts(Job& job, Callback arrays_of, bw::Neighbors neighbors);
 

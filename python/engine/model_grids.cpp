@@ -87,6 +87,7 @@ void bind_model(nb::module_& module) {
       .def_rw("zero_is_land", &Options::zero_is_land);
   module.def("velocity_names", bw::grids::velocity_names);
   module.def("find_model_grid", [](const bw::Dataset& dataset, const bw::ModelOptions& options) {
+    const nb::gil_scoped_release reading;  // A supplier may be called on another thread.
     return bw::find_model_grid(dataset, options);
   });
   nb::class_<Model>(module, "ModelGrid")

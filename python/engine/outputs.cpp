@@ -13,38 +13,12 @@
 #include <blockwork/io/table.hpp>
 #include <blockwork/io/whole_file.hpp>
 
+#include "attributes.hpp"
 #include "io/output/read_back.hpp"
 #include "loan.hpp"
 
 namespace engine {
 namespace {
-
-using Names = std::vector<std::string>;
-using Dtype = std::pair<std::string, std::uint32_t>;  // NumPy's kind and itemsize
-// A type, and as in bw::Attribute: a text, numbers, the same as integers, and a list of texts.
-using Attributes =
-    std::map<std::string,
-             std::tuple<Dtype, std::string, std::vector<double>, std::vector<std::int64_t>, Names>>;
-
-bw::ElementType element_type(const Dtype& dtype) {
-  return {static_cast<bw::ElementType::Kind>(dtype.first.at(0)), dtype.second};
-}
-
-bw::DataType data_type(const Dtype& dtype) {
-  for (std::uint8_t index = 0; is_number(bw::DataType{index}); ++index) {
-    if (bw::element_type(bw::DataType{index}) == element_type(dtype)) return bw::DataType{index};
-  }
-  return bw::DataType::text;
-}
-
-bw::Attributes converted(const Attributes& given) {
-  bw::Attributes attributes;
-  for (const auto& [name, value] : given) {
-    const auto& [dtype, text, numbers, integers, words] = value;
-    attributes[name] = {data_type(dtype), text, numbers, integers, words};
-  }
-  return attributes;
-}
 
 // What Job::write_table asks of a table. Its rows are a count, and an array for each column.
 struct Table {
@@ -221,7 +195,11 @@ void bind_outputs(nb::module_& module, nb::class_<Job>& job_class) {
   job_class.def("set_provenance",
                 [](Job& job, const Names& command,
                    const std::map<std::string, std::string>& settings, const Names& inputs) {
-                  job.plan().provenance = {command, settings, inputs};
+                  bw::Provenance all = job.adopted.value_or(bw::Provenance());
+                  all.command = command;
+                  all.settings.insert(settings.begin(), settings.end());
+                  all.inputs.insert(all.inputs.end(), inputs.begin(), inputs.end());
+                  job.plan().provenance = std::move(all);
                 });
   job_class.def("write_windows", [](Job& job, const Table& table, Callback rows_of) {
     job.joined.value().write_table(table, [rows_of](Value& joined, const bw::Block& block) {

@@ -78,7 +78,7 @@ void bind_sliding(nb::class_<Job>& job_class) {
              job.sliding->hints({cuts, windows_at_once, machines_per_window});
            })
       .def("close_slide", [](Job& job) { job.plan().slide->step_count = job.plan().steps.size(); })
-      .def("slides", [](Job& job) { return job.sliding.has_value(); })
+      .def("slides", [](Job& job) { return job.plan().slide.has_value(); })
       .def("has_joined_windows", [](Job& job) { return job.joined.has_value(); })
       .def("join_windows", join_windows, "seam_of"_a.none(), "kept_of"_a, "join"_a)
       .def("scan_windows", scan_windows, "value_of"_a, "initial"_a, "combine"_a, "receive"_a.none())

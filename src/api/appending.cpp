@@ -6,7 +6,7 @@ namespace bw {
 
 bool detail::may_have_been_published() {
   const Handover handover = Handover::from_environment();
-  return handover.resumed || handover.node || (handover.place && handover.place->resumed);
+  return handover.resumed || handover.node;
 }
 
 }  // namespace bw

@@ -61,16 +61,6 @@ Protected check_outputs(const detail::Plan& plan, const RunOptions& options) {
   return found;
 }
 
-std::optional<Bytes> take_turn(std::string_view identity, const Outputs& outputs,
-                               const detail::RunTurn& run, const detail::Plan* plan) {
-  JobSequence* const sequence = JobSequence::of_this_process();
-  if (sequence == nullptr) throw std::logic_error("this program's jobs do not take turns");
-  std::optional<Bytes> saved =
-      sequence->take_turn(hash_of(Bytes::copy_of(identity)), outputs, run, plan);
-  if (sequence->has_ended()) sequence->exit_as_the_leader_did();
-  return saved;
-}
-
 // The program's `finish` may take any time, and what it adds to the outputs is the job's work.
 void run_finish(const detail::Plan& plan, const RunOptions& options, const Finish& finish,
                 Result& result) {
@@ -129,8 +119,10 @@ Result run_in_turn(const detail::Plan& plan, const RunOptions& options, const Fi
     };
     result = run_job(plan, options, finish_and_share, check_outputs(plan, options));
   };
-  const Bytes identity = to_bytes(JobSequence::of_this_process()->identify(plan, options));
-  const std::optional<Bytes> saved = take_turn(identity.text(), plan.outputs, run, &plan);
+  JobSequence& sequence = *JobSequence::of_this_process();
+  const Hash identity = hash_of(to_bytes(sequence.identify(plan, options)));
+  const std::optional<Bytes> saved = sequence.take_turn(identity, plan.outputs, run, plan);
+  if (sequence.has_ended()) sequence.exit_as_the_leader_did();
   if (result) return std::move(*result);
 
   auto shared = from_bytes<SharedResult>(saved.value());
@@ -193,11 +185,6 @@ void detail::end_program(int exit_status) {
 }
 
 bool detail::takes_turns() { return JobSequence::of_this_process() != nullptr; }
-
-std::optional<Bytes> detail::take_turn(std::string_view identity, const Outputs& outputs,
-                                       const RunTurn& run) {
-  return bw::take_turn(identity, outputs, run, nullptr);
-}
 
 Result detail::launch(const Plan& plan, const RunOptions& options, const Finish& own_finish) {
   const Finish finish = !own_finish ? Finish() : [&](Result& result) {

@@ -42,12 +42,10 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(JobPosition, ordinal, serial, identity, named
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(JobFile, executable, command, cwd, host, position, fingerprint,
                                    machines, processes, ledger, own_etcd, node, first_node, start,
                                    resources_by_request, node_instances)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(JobPlace, dir, position, is_new, resumed, from_start, may_differ,
-                                   may_be_followed, others_from_start)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PoolPlace, dir, job, machines_on_host)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Handover, resumed, from_start, resume_dir, process, node,
                                    takes_turns, pool, may_be_followed, first_node, start, ticket,
-                                   finished_jobs, serial, program, place)
+                                   finished_jobs, serial)
 
 namespace {
 

@@ -111,7 +111,7 @@ struct PoolPlace {
 inline constexpr const char* handover_variable = "BLOCKWORK_HANDOVER";
 
 // What `blockwork resume` and `blockwork node` pass, in the environment, to the job's program when
-// they exec it; and what a program passes to a command that runs one of its jobs.
+// they exec it.
 struct Handover {
   bool resumed = false;
   bool from_start = false;
@@ -129,9 +129,6 @@ struct Handover {
   std::optional<Ticket> ticket;  // see gate.hpp
   int finished_jobs = 0;         // that had saved their results when the command was given
   std::uint64_t serial = 0;      // a random number for each command that hands over
-
-  std::optional<Program> program;  // these two are for a command
-  std::optional<JobPlace> place;
 
   int machines_on_host() const { return pool ? pool->machines_on_host : 1; }  // with `node`
 

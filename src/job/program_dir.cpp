@@ -290,7 +290,6 @@ class ProgramDir {
 }  // namespace
 
 Program program_of(const RunOptions& options) {
-  if (const std::optional<Program> program = Handover::from_environment().program) return *program;
   std::error_code ignored;
   return {fs::read_symlink("/proc/self/exe", ignored), options.command, start_directory};
 }

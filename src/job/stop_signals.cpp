@@ -194,11 +194,6 @@ bool StopSignals::is_notice() { return count() > 0 && !is_interrupted; }
 
 bool StopSignals::must_stop() { return count() > 0 && grace_left().count() <= 0; }
 
-void StopSignals::note_request() {
-  count_in(count_from_others, SIGTERM);
-  is_interrupted = true;
-}
-
 void StopSignals::forget() {
   const std::lock_guard lock(handlers_mutex);
   if (on_terminate.users > 0) return;

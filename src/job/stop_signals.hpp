@@ -31,8 +31,7 @@ class StopSignals {
   static bool is_notice();
   // As count() > 0, except during the grace that a LastWords gives to a notice.
   static bool must_stop();
-  static void note_request();  // that some other handler has caught
-  static void forget();        // unless a job is still running
+  static void forget();  // unless a job is still running
 
  private:
   Sigint sigint_;

@@ -15,8 +15,12 @@ using Json = nlohmann::ordered_json;
 
 double in_thousandths(double seconds) { return std::round(seconds * 1000) / 1000; }
 
+std::string text_of(const Json& outcome) {
+  return outcome.dump(-1, ' ', false, Json::error_handler_t::replace);
+}
+
 void print(const Json& outcome) {
-  std::puts(outcome.dump(-1, ' ', false, Json::error_handler_t::replace).c_str());
+  std::puts(text_of(outcome).c_str());
   std::fflush(stdout);
 }
 
@@ -32,21 +36,7 @@ Json json_of(const MergeStats& merge) {
           {"measured_ms", in_thousandths(merge.measured_seconds * 1000)}};
 }
 
-}  // namespace
-
-void say_what_auto_chose(const Result& result) {
-  for (const MergeStats& merge : result.merges) {
-    if (!merge.automatic || merge.schedule.empty()) continue;
-    const std::string padding = fmt::format(" (padded with {} absent blocks)", merge.absent_blocks);
-    const std::string measured = fmt::format(", measured {:.2f} ms", merge.measured_seconds * 1000);
-    say(fmt::format("merge {}: auto chose {}{}; predicted {:.2f} ms{}", merge.number,
-                    describe(merge.schedule, merge.split_levels, merge.swap_levels),
-                    merge.absent_blocks > 0 ? padding : "", merge.predicted_seconds * 1000,
-                    merge.measured_seconds > 0 ? measured : ""));
-  }
-}
-
-void print_outcome(const Result& result) {
+Json json_of(const Result& result) {
   Json outcome = {{"state", "done"}};
   for (const auto& [name, value] : result.notes) {
     outcome.emplace(name, std::visit([](const auto& held) { return Json(held); }, value));
@@ -63,8 +53,26 @@ void print_outcome(const Result& result) {
   outcome["commits"] = result.commits;
   outcome["recoveries"] = result.recoveries;
   outcome["blocks_moved"] = result.blocks_moved;
-  print(outcome);
+  return outcome;
 }
+
+}  // namespace
+
+void say_what_auto_chose(const Result& result) {
+  for (const MergeStats& merge : result.merges) {
+    if (!merge.automatic || merge.schedule.empty()) continue;
+    const std::string padding = fmt::format(" (padded with {} absent blocks)", merge.absent_blocks);
+    const std::string measured = fmt::format(", measured {:.2f} ms", merge.measured_seconds * 1000);
+    say(fmt::format("merge {}: auto chose {}{}; predicted {:.2f} ms{}", merge.number,
+                    describe(merge.schedule, merge.split_levels, merge.swap_levels),
+                    merge.absent_blocks > 0 ? padding : "", merge.predicted_seconds * 1000,
+                    merge.measured_seconds > 0 ? measured : ""));
+  }
+}
+
+std::string outcome_as_json(const Result& result) { return text_of(json_of(result)); }
+
+void print_outcome(const Result& result) { print(json_of(result)); }
 
 void print_delivery_elsewhere(std::string_view machine) {
   print({{"state", "done"},

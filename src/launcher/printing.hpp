@@ -7,6 +7,8 @@
 
 namespace bw {
 
+std::string outcome_as_json(const Result& result);
+
 // The lines that --json prints.
 void print_outcome(const Result& result);
 void print_delivery_elsewhere(std::string_view machine);

@@ -29,8 +29,8 @@ std::string request_of(const RunOptions& options, const Handover& handover) {
 std::optional<Resources> recorded_resources(const RunOptions& options,
                                             const Handover& handover) try {
   const std::string request = request_of(options, handover);
-  if (!handover.node && !handover.place) return earlier_resources(options, request);
-  const JobFile file = JobDir(handover.node ? handover.node->dir : handover.place->dir).read();
+  if (!handover.node) return earlier_resources(options, request);
+  const JobFile file = JobDir(handover.node->dir).read();
   const auto found = file.resources_by_request.find(request);
   return found == file.resources_by_request.end() ? std::nullopt : std::optional(found->second);
 } catch (const BadInput&) {  // it holds no job

@@ -72,20 +72,18 @@ void JobSequence::end(int status) {
   }
 }
 
-void JobSequence::come_to(Hash identity, const detail::Plan* plan) {
-  if (plan == nullptr) identified_ = {};
+void JobSequence::come_to(Hash identity, const detail::Plan& plan) {
   plan_to_check_ = nullptr;
   if (job_ == 0) refuse_a_second_program();
   if (job_ == 0 && node_.first.ticket) use_ticket(node_.first);  // although this job may be closed
   if (job_ == 0 && dir_.has_continued(1)) check_run_of(1);       // the program may skip that job
-  const std::uint32_t serial = plan != nullptr ? plan->serial : detail::next_serial();
-  find_job(identity, static_cast<int>(serial) + jobs_not_made_);
+  find_job(identity, static_cast<int>(plan.serial) + jobs_not_made_);
   come_to_job(job_ <= node_.first.finished_jobs);
-  if (plan != nullptr && !plan->is_closed) plan_to_check_ = plan;
+  if (!plan.is_closed) plan_to_check_ = &plan;
 }
 
 std::optional<Bytes> JobSequence::take_turn(Hash identity, const Outputs& outputs,
-                                            const detail::RunTurn& run, const detail::Plan* plan) {
+                                            const detail::RunTurn& run, const detail::Plan& plan) {
   if (std::exchange(has_failed_, true)) {
     throw BadInput("on separate machines, no job can follow one that has failed");
   }
@@ -95,8 +93,7 @@ std::optional<Bytes> JobSequence::take_turn(Hash identity, const Outputs& output
   come_to(identity, plan);
 
   const bool must_run = !is_settled();
-  must_run ? run_with_others(identity, outputs, run, plan)
-           : pass_finished_job(identity, outputs, run);
+  must_run ? run_with_others(identity, outputs, run) : pass_finished_job(identity, outputs, run);
   std::optional<Bytes> saved = is_leader() ? std::nullopt : follow(identity, outputs, must_run);
   if (must_run && is_leader()) dir_.note_inodes(job_, inodes_of(outputs));
   const std::vector<int> numbers = remember_outputs(outputs, dir_.inodes(job_));
@@ -107,9 +104,9 @@ std::optional<Bytes> JobSequence::take_turn(Hash identity, const Outputs& output
   return saved;
 }
 
-void JobSequence::run_with_others(Hash identity, const Outputs& outputs, const detail::RunTurn& run,
-                                  const detail::Plan* plan) {
-  if (plan != nullptr && !dir_.has_result(job_) && !may_go_on(dir_, job_, identified_)) {
+void JobSequence::run_with_others(Hash identity, const Outputs& outputs,
+                                  const detail::RunTurn& run) {
+  if (!dir_.has_result(job_) && !may_go_on(dir_, job_, identified_)) {
     throw BadInput(fmt::format(
         "job {} is unfinished, and an output that it reads has been written again. If the old "
         "one was not changed while that job ran: {} --unchanged",
@@ -122,17 +119,10 @@ void JobSequence::run_with_others(Hash identity, const Outputs& outputs, const d
     dir_.note_saw_outputs(job_, node_.options().name, std::ranges::all_of(outputs, is_in_sight));
   if (is_told_ || !is_result_overdue()) return;
   // Had this process been able to read the result, it would have saved it.
-  if (plan != nullptr) {
-    throw JobFailed(fmt::format(
-        "job {} has finished, but none of its holders has given its result. If none has it any "
-        "more, compute all jobs again with: {}",
-        job_, node_.resume_command(/*from_start=*/true)));
-  }
-  try {
-    run_job(identity, run);
-  } catch (const std::exception&) {  // the first holder may have removed its scratch files
-    if (is_result_overdue()) throw;
-  }
+  throw JobFailed(fmt::format(
+      "job {} has finished, but none of its holders has given its result. If none has it any "
+      "more, compute all jobs again with: {}",
+      job_, node_.resume_command(/*from_start=*/true)));
 }
 
 void JobSequence::pass_finished_job(Hash identity, const Outputs& outputs,

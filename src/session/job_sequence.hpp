@@ -30,10 +30,11 @@ class JobSequence final : public JobInSession {
   ~JobSequence();        // calls end() as the process exits
   void end(int status);  // tells the others if the program ends here
 
-  // See detail::take_turn. Returns nothing also if the program has ended elsewhere, and then
-  // has_ended() is true. There is no `plan` if another process runs the job.
+  // Makes `run` the program's next job. If this machine is given the result, `run` shares it, and
+  // this returns nothing. Otherwise it waits for the serialized result. It also returns nothing if
+  // the program has ended elsewhere, and then has_ended() is true.
   std::optional<Bytes> take_turn(Hash identity, const Outputs& outputs, const detail::RunTurn& run,
-                                 const detail::Plan* plan);
+                                 const detail::Plan& plan);
   // The fingerprint that the job had first (first_fingerprints.hpp), by which it takes its turn.
   Hash identify(const detail::Plan& plan, const RunOptions& options);
   bool has_ended() const { return ending_.has_value(); }
@@ -60,7 +61,7 @@ class JobSequence final : public JobInSession {
   };
 
   // Finding the job among those that the session knows.
-  void come_to(Hash identity, const detail::Plan* plan);
+  void come_to(Hash identity, const detail::Plan& plan);
   void refuse_a_second_program() const;
   void find_job(Hash identity, int serial);
   bool enter_if_known(Hash identity, int serial);
@@ -69,8 +70,7 @@ class JobSequence final : public JobInSession {
 
   // Running it, or passing it.
   bool is_settled() const;
-  void run_with_others(Hash identity, const Outputs& outputs, const detail::RunTurn& run,
-                       const detail::Plan* plan);
+  void run_with_others(Hash identity, const Outputs& outputs, const detail::RunTurn& run);
   void run_job(Hash identity, const detail::RunTurn& run);
   bool is_result_overdue();
   void pass_finished_job(Hash identity, const Outputs& outputs, const detail::RunTurn& run);

@@ -113,8 +113,8 @@ def test_it_is_watched_beside_a_cluster_of_dask_too(script):
 def test_two_copies_are_watched_though_the_first_to_begin_ends_first():
     u, plain_get = currents().u.data, zarr.storage.LocalStore.get
     with contextlib.ExitStack() as first:  # as in two threads
-        first.enter_context(Watch(lists_remote=False).reading([u]))
-        with Watch(lists_remote=False).reading([u]):
+        first.enter_context(Watch().reading([u]))
+        with Watch().reading([u]):
             first.close()
             with out_of_sight(), pytest.raises(bw.BadInput, match="changed"):
                 u[0].compute()

@@ -164,12 +164,13 @@ Note Appender::note_for(std::size_t cutoff, const Input& input) const {
 
 void Appender::prepare(Outputs& outputs, std::size_t cutoff, const Input& input) const {
   const OutputPaths& paths = paths_[cutoff];
+  bw::Output& file = *std::get<CatalogFile>(outputs.catalog).output();
   Note note = note_for(cutoff, input);
   std::int64_t kept_rows = 0;
   std::int64_t kept_links = 0;
   if (base_.snapshots > 0) {
     const bw::TableReader catalog(paths.catalog);
-    check_same_columns(catalog, *outputs.catalog.output());
+    check_same_columns(catalog, file);
     outputs.sequel = Sequel(catalog, *input.source, first_snapshot(), base_.overlap(gap_));
     kept_rows = outputs.sequel.kept_rows();
     const bool may_be_either = first_snapshot() > 0 && base_.times.empty() && has_skipped_;
@@ -186,7 +187,7 @@ void Appender::prepare(Outputs& outputs, std::size_t cutoff, const Input& input)
     return bw::detail::Succession{
         note.text(), appends_ ? std::optional(earlier_.at(path).stamp) : std::nullopt, kept};
   };
-  set_succession(*outputs.catalog.output(), succession(paths.catalog, kept_rows));
+  set_succession(file, succession(paths.catalog, kept_rows));
   if (outputs.links && paths.links)
     set_succession(*outputs.links->output(), succession(*paths.links, kept_links));
   if (paths.labels) outputs.succession_of_labels = succession(*paths.labels, first_snapshot());

@@ -68,7 +68,11 @@ Input open_input(const std::vector<std::string>& paths, const bw::ModelOptions& 
     if (std::optional<ModelGrid> model = presume_model(record, options, selection))
       return input_of(record, std::move(*model), options);
   }
-  const bw::Dataset dataset(paths, options.outside_valid_range());
+  return open_dataset(bw::Dataset(paths, options.outside_valid_range()), options, selection);
+}
+
+Input open_dataset(const bw::Dataset& dataset, const bw::ModelOptions& options,
+                   const bw::Selection& selection) {
   return input_of(dataset, bw::find_model_grid(dataset, options, selection), options);
 }
 

@@ -21,5 +21,7 @@ enum class Headers : std::uint8_t { all, few };
 // Throws bw::BadInput, with the reason and the remedy.
 Input open_input(const std::vector<std::string>& paths, const bw::ModelOptions& options,
                  Headers headers = Headers::all, const bw::Selection& selection = {});
+Input open_dataset(const bw::Dataset& dataset, const bw::ModelOptions& options,
+                   const bw::Selection& selection);
 
 }  // namespace census

@@ -147,6 +147,9 @@ class Source {
   // Whether it reads no input, and so needs no cache.
   virtual bool computes_cells() const { return false; }
 
+  // Whether no cache holds its cells, so that reading them early would only double the work.
+  virtual bool pays_for_each_read() const { return false; }
+
   // Whether each read takes tens of milliseconds, so that many must be under way.
   virtual bool is_remote() const { return false; }
 

@@ -16,7 +16,7 @@ auto depth_of(std::uint32_t Eddy::*level, const Axes& axes) {
 }
 
 // Returns false if the dates are those of another calendar, which a timestamp would misstate.
-bool add_timestamps(bw::TableOutput<Row>& table, const Axes& axes) {
+bool add_timestamps(auto& table, const Axes& axes) {
   std::vector<std::int64_t> milliseconds;
   for (const std::string& date : axes.dates) {
     const std::optional<std::int64_t> seconds = bw::timestamp_of(date, axes.calendar);
@@ -29,9 +29,9 @@ bool add_timestamps(bw::TableOutput<Row>& table, const Axes& axes) {
 }
 
 // CSV and Parquet have dates, if they are known. The others have times as the input gives them.
-void add_time(bw::TableOutput<Row>& table, const Axes& axes) {
-  const bool is_parquet = table.output()->path().ends_with(".parquet");
-  const bool has_dates = is_parquet || table.output()->path().ends_with(".csv");
+void add_time(auto& table, const std::string& path, const Axes& axes) {
+  const bool is_parquet = path.ends_with(".parquet");
+  const bool has_dates = is_parquet || path.ends_with(".csv");
   if (has_dates && !axes.dates.empty()) {
     if (is_parquet && add_timestamps(table, axes)) return;
     bw::ColumnOptions options{as_text({{"calendar", axes.calendar}})};
@@ -43,16 +43,8 @@ void add_time(bw::TableOutput<Row>& table, const Axes& axes) {
   }
 }
 
-}  // namespace
-
-bw::TableOutput<Row> declare_catalog(const std::string& path, const Axes& axes,
-                                     std::span<const MeasuredField> measured,
-                                     std::int64_t first_snapshot) {
-  bw::TableOutput<Row> table(path, "eddy",
-                             as_text({{"Conventions", "CF-1.9"},
-                                      {"featureType", "point"},
-                                      {"title", "Eddy cores by the Okubo-Weiss criterion"},
-                                      {"source", "blockwork census"}}));
+void add_columns(auto& table, const std::string& path, const Axes& axes,
+                 std::span<const MeasuredField> measured, std::int64_t first_snapshot) {
   const auto coordinate = [](const Attributes& attributes) {
     return bw::ColumnOptions{.attributes = as_text(attributes), .nine_digits = true};
   };
@@ -93,7 +85,7 @@ bw::TableOutput<Row> declare_catalog(const std::string& path, const Axes& axes,
   table.column("min_w", real(&Eddy::min_w), measure("least Okubo-Weiss parameter", "s-2"));
   table.column("mean_vorticity", real(&Eddy::mean_vorticity),
                measure("weighted mean of the relative vorticity", "s-1"));
-  add_time(table, axes);
+  add_time(table, path, axes);
   for (std::size_t field = 0; field < measured.size(); ++field) {
     const std::string& name = measured[field].name;
     const auto add = [&](const char* suffix, const char* meaning, double Summary::*member) {
@@ -105,6 +97,25 @@ bw::TableOutput<Row> declare_catalog(const std::string& path, const Axes& axes,
     add("_min", "least ", &Summary::min);
     add("_max", "greatest ", &Summary::max);
   }
+}
+
+}  // namespace
+
+bw::TableOutput<Row> declare_catalog(const std::string& path, const Axes& axes,
+                                     std::span<const MeasuredField> measured,
+                                     std::int64_t first_snapshot) {
+  bw::TableOutput<Row> table(path, "eddy",
+                             as_text({{"Conventions", "CF-1.9"},
+                                      {"featureType", "point"},
+                                      {"title", "Eddy cores by the Okubo-Weiss criterion"},
+                                      {"source", "blockwork census"}}));
+  add_columns(table, table.output()->path(), axes, measured, first_snapshot);
+  return table;
+}
+
+CatalogInMemory declare_catalog(const Axes& axes, std::span<const MeasuredField> measured) {
+  CatalogInMemory table;
+  add_columns(table, ".csv", axes, measured, 0);
   return table;
 }
 

@@ -2,7 +2,7 @@
 
 #include <blockwork/io/table.hpp>
 
-#include "census/catalog.hpp"
+#include "census/catalog_in_memory.hpp"
 #include "census/input/source.hpp"
 
 namespace census {
@@ -12,5 +12,7 @@ namespace census {
 bw::TableOutput<Row> declare_catalog(const std::string& path, const Axes& axes,
                                      std::span<const MeasuredField> measured = {},
                                      std::int64_t first_snapshot = 0);
+// With the columns of a CSV.
+CatalogInMemory declare_catalog(const Axes& axes, std::span<const MeasuredField> measured);
 
 }  // namespace census

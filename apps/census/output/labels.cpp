@@ -58,12 +58,24 @@ void add_horizontal_coordinates(bw::FieldOutput& field, const Axes& axes) {
       "x", {"j", "i"}, type, [both] { return both.get()[0]; }, about_x);
 }
 
+// bw.open_labels finds the input's axes by these.
+bw::Attributes about_file(const Axes& axes) {
+  bw::Attributes all = as_text({{"Conventions", "CF-1.9"}, {"source", "blockwork census"}});
+  if (axes.input_dimensions.empty()) return all;
+  for (int axis = 0; const char* name : {"input_time", "input_depth", "input_j", "input_i"}) {
+    const std::string& dimension = axes.input_dimensions[axis++];
+    if (!dimension.empty()) all[name] = bw::text_attribute(dimension);
+  }
+  all["input_shape"] =
+      bw::number_attribute<std::int64_t>({axes.input_shape[y_axis], axes.input_shape[x_axis]});
+  return all;
+}
+
 }  // namespace
 
 bw::FieldOutput declare_labels(const std::string& path, const bw::Decomposition& decomposition,
                                const Axes& axes) {
-  bw::FieldOutput field(path, decomposition, {"time", "depth", "j", "i"},
-                        as_text({{"Conventions", "CF-1.9"}, {"source", "blockwork census"}}));
+  bw::FieldOutput field(path, decomposition, {"time", "depth", "j", "i"}, about_file(axes));
   // Making and syncing a file costs more than compressing half a million labels.
   constexpr std::int64_t zarr_chunk_cells = 1 << 22;
   if (!path.ends_with(".nc")) field.chunk_cells(zarr_chunk_cells);

@@ -50,10 +50,11 @@ std::string last_line_of(const std::string& program, const std::string& script,
 
 }  // namespace
 
-Python Python::with_matplotlib() {
+Python Python::with_matplotlib(const std::string& own) {
   std::error_code unknown;
   const std::filesystem::path self = std::filesystem::read_symlink("/proc/self/exe", unknown);
   std::vector<std::string> programs{self.parent_path() / "python3", "python3", "/usr/bin/python3"};
+  if (!own.empty()) programs.front() = own;
   if (const char* chosen = std::getenv("BLOCKWORK_PYTHON")) {
     const bool is_path = std::string_view(chosen).find('/') != std::string::npos;
     programs = {is_path ? std::filesystem::absolute(chosen, unknown).string() : chosen};

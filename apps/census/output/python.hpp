@@ -9,10 +9,10 @@ namespace census {
 // A Python interpreter that has matplotlib.
 class Python {
  public:
-  // Takes the first that will do of: $BLOCKWORK_PYTHON alone, if that is set; the one beside this
-  // program, as in a virtual environment; the one on the PATH; and the system's.
+  // Takes the first that will do of: $BLOCKWORK_PYTHON alone, if that is set; `own`, or else the
+  // one beside this program, as in a virtual environment; the one on the PATH; and the system's.
   // Throws bw::BadInput if none will.
-  static Python with_matplotlib();
+  static Python with_matplotlib(const std::string& own = "");
 
   // Runs a script on the whole of `input`, and waits for it. Throws bw::JobFailed if it fails.
   void run(const std::string& script, const std::string& argument, std::FILE* input) const;

@@ -117,6 +117,9 @@ struct ModelAxes {
   // With 2-D coordinates, the values of `x` and `y` above only count the columns and rows.
   std::optional<CurvilinearGrid> curvilinear;
   std::vector<double> middle_row{};  // its x and then its y, which tell one such grid from another
+  // As the files have them, before anything is left out. An axis that they lack has no name.
+  std::vector<std::string> input_dimensions{};
+  Coords input_shape{};
 
   Coords shape() const;
   bool periodic() const { return curvilinear ? curvilinear->periodic() : x_is_closed; }  // in x

@@ -87,13 +87,10 @@ class Dataset {
 // alphabetical order. Throws BadInput if there are none. A presigned URL loses its signature, which
 // this process keeps for its requests.
 std::vector<std::string> expand_urls(const std::vector<std::string>& paths);
-// Such a URL with its signature again. Any other path is returned as it is.
-std::string signed_url(const std::string& url);
 
 // Gives a bucket settings of its own under a name of the form BUCKET~ANYTHING, which URLs may then
 // use, in this process and those that it forks. `settings` is a JSON object with any of the strings
-// endpoint, region, ca_bundle, profile, id, secret, token and anonymous. The variable
-// BLOCKWORK_S3_ALIASES may hold such objects too, by name.
+// endpoint, region, ca_bundle, profile, id, secret, token and anonymous.
 void set_bucket_alias(const std::string& alias, const std::string& settings);
 
 // Short for Dataset(paths).variable(name, options).

@@ -9,12 +9,10 @@ import os
 from collections.abc import Collection
 from typing import Any
 
-import numpy as np
-
 from .._reading import _versions
-from ._census_copy import VELOCITIES, open_file, used_names
+from ._census_description import VELOCITIES, open_file, used_names
 from .._reading._lazy import NOT_RECOGNISED, require
-from .._reading._packing import PACKING
+from .._reading._packing import is_packed_alike
 from .._reading._xarray import _array_in_file
 
 _DECODERS = {"ImplicitToExplicitIndexingAdapter", "MemoryCachedArray", "CopyOnWriteArray",
@@ -61,9 +59,7 @@ def _files_behind(variable: Any, name: str) -> list[str]:
 
 def _is_decoded_alike(ours: Any, theirs: Any) -> bool:
     """Not if the script has corrected an attribute before `decode_cf`, or has dropped the encoding."""
-    mine, stored = ours.attrs | ours.encoding, theirs.attrs | theirs.encoding
-    return str(mine.get("_Unsigned")) == str(stored.get("_Unsigned")) and all(
-        np.array_equal(mine.get(key, []), stored.get(key, []), equal_nan=True) for key in PACKING if key != "_Unsigned")
+    return is_packed_alike(ours.attrs | ours.encoding, theirs.attrs | theirs.encoding)
 
 
 def _is_joined_axis(axis: Any, paths: list[str]) -> bool:

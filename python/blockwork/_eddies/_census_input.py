@@ -1,24 +1,23 @@
-"""The one route from an xarray Dataset to files for `blockwork census`.
+"""The one route from an xarray Dataset to the input of the census.
 
-The Dataset is described as NetCDF files, through xarray's public interface alone, and the census's
-own rules recognise the grid from that description. So it makes no difference whether the Dataset
-was sliced, chunked or loaded. The velocities are then copied into those files, unless files exist
+The Dataset is described as files, through xarray's public interface alone, and the census's own
+rules recognise the grid from that description. So it makes no difference whether the Dataset was
+sliced, chunked or loaded. The description is then given the velocities' cells, unless files exist
 that hold just this Dataset and are recognised in the same way.
 """
 
 import contextlib
 import os
 import re
-import tempfile
-from collections.abc import Callable, Iterator, Mapping
-from typing import Any
+from collections.abc import Iterable, Iterator, Mapping
+from typing import Any, NamedTuple
 
 import numpy as np
 
 from .. import _engine
 from .._fingerprint import _identity
 from .._reading import _datasets, _model_grids, _versions
-from . import _census_copy, _census_in_place
+from . import _census_description, _census_in_place
 from .._reading._description import Role
 from .._errors import BadInput
 from .._reading._packing import LEAST_FILL, PACKING, holds_fill
@@ -34,8 +33,12 @@ _KNOWN_LONGITUDES = _KNOWN_PAIRS.keys() - {"x_rho"}
 _MAX_SAMPLED_CELLS = 1 << 20
 
 
-def files_for(dataset: Any, options: dict[str, Any], folder_for_copy: Callable[[], str],
-              rereadable: Any = None) -> list[str]:
+class CensusInput(NamedTuple):
+    paths: list[str]
+    description: _census_description.Description | None = None  # in place of those
+
+
+def input_for(dataset: Any, options: dict[str, Any], rereadable: Iterable[Any]) -> CensusInput:
     """`options` are the census's, and gain what only the Dataset tells. Raises BadInput if it no longer says where its
     velocities lie."""
     options |= _names_by_standard_names(dataset, options)
@@ -46,17 +49,17 @@ def files_for(dataset: Any, options: dict[str, Any], folder_for_copy: Callable[[
     if missing := named - set(dataset.variables):
         raise BadInput(f"the Dataset has no variable {min(missing)!r}, but only {list(dataset.data_vars)}")
     named |= _twins(options) & set(dataset.variables)
-    script_input = ScriptInput(dataset, _census_copy.used_names(dataset, named), rereadable)
-    dataset = script_input.dataset
-    description = _census_copy.Description(dataset, options, named, lambda name: _projections_of(dataset, name))
+    script = ScriptInput(dataset, _census_description.used_names(dataset, named), rereadable)
+    dataset = script.dataset
+    description = _census_description.Description(script, options, named, lambda name: _projections_of(dataset, name))
     try:
-        model, files_suffice = _recognise(description, options), True
+        model, files_suffice = _model_grids.recognise(description.for_engine(), options), True
     except BadInput as error:
         if "may be the maps of the cells" in str(error):  # a file may know their old names
             _refuse_renamed_cells(dataset)
             raise
         description.name_coordinates()  # the script may have given the fields some that their files do not name
-        model, files_suffice = _recognise(description, options), False
+        model, files_suffice = _model_grids.recognise(description.for_engine(), options), False
     u, v = dataset[model.field_names()[0]], dataset[model.field_names()[-1]]
     paths = _census_in_place.files_of(dataset, named) if files_suffice else None
     in_files = _summary_of(paths, options) if paths else None
@@ -91,14 +94,11 @@ def files_for(dataset: Any, options: dict[str, Any], folder_for_copy: Callable[[
             _refuse_mixed_units(dataset, field)
             if not options.get("land_is_marked"):
                 _refuse_lost_land(dataset, field, description)
-        description.time_axes = {name: model.dimensions(at)[0] for at, name in enumerate(model.field_names())}
         _versions.warn_if_untested()
         description.chosen_coordinates = model.coordinate_names()
-        folder = folder_for_copy()
-        paths = script_input.copy(lambda: description.write(folder), _census_copy.digest_of)
-        if not _read_same_files(dataset, u.name, v.name):  # or else those files lack the values
-            description.refuse_padded_snapshots(u.name, v.name)
-    return paths
+        time_axes = {name: model.dimensions(at)[0] for at, name in enumerate(model.field_names())}
+        description.add_cells({} if _read_same_files(dataset, u.name, v.name) else time_axes)
+    return CensusInput([], description) if paths is None else CensusInput(paths)
 
 
 def _summary_of(paths: list[str], options: Mapping[str, Any]) -> str | None:
@@ -112,22 +112,22 @@ def _summary_of(paths: list[str], options: Mapping[str, Any]) -> str | None:
 
 
 def _names_by_standard_names(dataset: Any, options: Mapping[str, Any]) -> dict[str, str]:
-    """Found beforehand, so that other variables with such names need not be copied."""
+    """Found beforehand, so that other variables with such names need not be described."""
     if any(map(options.get, ("u", "v", "ssh"))):
         return {}
     u, v = _engine.velocity_names({str(name): str(variable.attrs.get("standard_name", ""))
                                    for name, variable in dataset.variables.items()})
-    return {} if all(map(_census_copy.VELOCITIES.fullmatch, (u, v))) else {"u": u, "v": v}
+    return {} if all(map(_census_description.VELOCITIES.fullmatch, (u, v))) else {"u": u, "v": v}
 
 
 def _leads_with_records(dataset: Any, options: Mapping[str, Any]) -> bool:
     """Whether a field's first axis is marked as time only by being the unlimited one of four in its file. The field may
     be one level of that, and may have been renamed, so all the file's variables that have its axes must agree."""
     name = options.get("ssh") or options.get("u") or next(
-        (name for name in dataset.variables if _census_copy.VELOCITIES.fullmatch(str(name))), None)
+        (name for name in dataset.variables if _census_description.VELOCITIES.fullmatch(str(name))), None)
     if name not in dataset.variables or len(dims := dataset.variables[name].dims) not in (3, 4):
         return False
-    first, *others = (axis.role for axis, _ in _census_copy.axes_of(dataset, [name]))
+    first, *others = (axis.role for axis, _ in _census_description.axes_of(dataset, [name]))
     if first != Role.unknown or Role.time in others:
         return False
     are_records = []
@@ -135,7 +135,7 @@ def _leads_with_records(dataset: Any, options: Mapping[str, Any]) -> bool:
         for stored in [name] if name in file.variables else list(file.variables):
             if len(axes := file.variables[stored].dims) == 4 and set(dims) <= set(axes):
                 are_records.append(axes[0] == dims[0] and dims[0] in file.encoding.get("unlimited_dims", ())
-                                   and _census_copy.axes_of(file, [stored])[1][0].role != Role.time)
+                                   and _census_description.axes_of(file, [stored])[1][0].role != Role.time)
     return bool(are_records) and all(are_records)
 
 
@@ -152,16 +152,6 @@ def _twins(options: Mapping[str, Any]) -> set[str]:
     name = options.get("u") or options["v"]
     letters = {"u": "v", "U": "V"} if options.get("u") else {"v": "u", "V": "U"}
     return {name[:at] + letters[one] + name[at + 1:] for at, one in enumerate(name) if one in letters} - {"u", "v"}
-
-
-def _recognise(description: _census_copy.Description, options: Mapping[str, Any]) -> Any:
-    with tempfile.TemporaryDirectory(prefix="blockwork-census-") as folder:
-        try:
-            return _model_grids.recognise(description.write(folder, with_fields=False), options)
-        except BadInput as error:
-            raise BadInput(re.sub(r"--stagger after \(NEMO\), before \(MITgcm\) or none",
-                                  'give stagger="after" (NEMO), "before" (MITgcm) or "none"',
-                                  str(error).replace(folder + os.sep, ""))) from None
 
 
 def _unread_files(dataset: Any, name: str) -> list[str]:
@@ -184,7 +174,7 @@ def _sources(dataset: Any, name: str) -> Iterator[tuple[str, Any]]:
     for path in filter(os.path.exists, [own] if own else dict.fromkeys(
             filter(None, [*others, *_unread_files(dataset, name)[:1]]))):
         try:
-            file = _census_copy.open_file(path, decode_times=False)
+            file = _census_description.open_file(path, decode_times=False)
         except (OSError, ValueError):
             continue
         with file:
@@ -202,7 +192,7 @@ def _are_numbers(value: Any) -> bool:
 def _projections_of(dataset: Any, name: str) -> dict[str, dict[str, Any]]:
     """Only that of an eastward field matters. `dataset[["u", "v"]]` drops it, so it may be only in the file."""
     field = dataset.variables[name]
-    if not _census_copy.is_eastward(field):
+    if not _census_description.is_eastward(field):
         return {}
     words = str((field.encoding | field.attrs).get("grid_mapping") or "").split()
     named = {word[:-1] for word in words if word.endswith(":")} or set(words)
@@ -289,7 +279,7 @@ def _unmasked_land(dataset: Any, field: Any) -> Iterator[tuple[str, Any, float]]
     """For each file of a field in which xarray gives land a value: its path, the first plane's land, and that value."""
     for path, file in _sources(dataset, field.name):
         names = [field.name] if field.name in file.variables else [  # it was renamed
-            name for name in file.data_vars if _census_copy.VELOCITIES.fullmatch(str(name))
+            name for name in file.data_vars if _census_description.VELOCITIES.fullmatch(str(name))
             and str(name)[0].lower() == str(field.name)[0].lower()]
         for name in (name for name in names if file.variables[name].ndim >= 2):
             plane = file[name][first := (0,) * (file[name].ndim - 2)]
@@ -308,7 +298,7 @@ def _cells_on(land: Any, plane: Any) -> np.ndarray:
     return plane.values[land.transpose(*plane.dims).values[np.ix_(rows, columns)] & np.outer(rows >= 0, columns >= 0)]
 
 
-def _refuse_lost_land(dataset: Any, field: Any, description: _census_copy.Description) -> None:
+def _refuse_lost_land(dataset: Any, field: Any, description: _census_description.Description) -> None:
     """xarray gives a value to land that it does not mask, and after arithmetic nothing says which value that is."""
     is_computed = "dtype" not in field.encoding
     plane = repeated(field[(0,) * (field.ndim - 2)].compute)
@@ -319,7 +309,7 @@ def _refuse_lost_land(dataset: Any, field: Any, description: _census_copy.Descri
         if is_computed:
             is_lost = not np.isnan(ours).any() or (ours == value).any()
         elif field.attrs.keys() & set(PACKING) or np.isclose(ours, value, rtol=1e-6, atol=0).any():
-            continue  # the copy will have the file's own number for it
+            continue  # the census will be given the file's own number for it
         else:  # `coarsen` and `copy(data=...)` keep the encoding
             is_lost = False
             description.may_have_lost_land.add(field.name)
@@ -353,8 +343,8 @@ def _refuse_merged_stores(dataset: Any, u: Any, v: Any, model: Any) -> None:
     if of_u and of_v:
         if set(of_u) & set(of_v):
             return
-        with _census_copy.open_file(of_u[0], decode_times=False) as one, \
-                _census_copy.open_file(of_v[0], decode_times=False) as other:
+        with _census_description.open_file(of_u[0], decode_times=False) as one, \
+                _census_description.open_file(of_v[0], decode_times=False) as other:
             may_differ = any(name in one.variables and name in other.variables
                              and not one.variables[name].equals(other.variables[name]) for name in names)
     else:  # merging keeps any one of two maps, and with join="override" also one of two axes
@@ -363,7 +353,7 @@ def _refuse_merged_stores(dataset: Any, u: Any, v: Any, model: Any) -> None:
                    if (path := name_of(leaf))} for one in (u, v)]
         # A product of eastward velocities has one grid. A source that is a URL shows that nothing was merged.
         may_be_apart = all(of_zarr[:2]) and stores[0].isdisjoint(stores[1]) and not (
-            _census_copy.is_eastward(u) or "://" in str(dataset.encoding.get("source")))
+            _census_description.is_eastward(u) or "://" in str(dataset.encoding.get("source")))
         may_differ = (any(of_zarr) if model.components.name == "grid" else may_be_apart) and not any(
             u.name in file and v.name in file for _, file in _sources(dataset, u.name))
     if may_differ:
@@ -408,7 +398,7 @@ def _refuse_doubled_axes(field: Any) -> None:
 def _refuse_lost_coordinates(dataset: Any, u: Any, model: Any) -> None:
     """Arithmetic drops the names of a field's coordinates, and the first that fit may be another field's."""
     longitudes = [name for name, variable in dataset.variables.items()
-                  if variable.dims[-2:] == u.dims[-2:] and _census_copy.is_longitude(name, variable)]
+                  if variable.dims[-2:] == u.dims[-2:] and _census_description.is_longitude(name, variable)]
     has_forgotten = not u.encoding and "coordinates" not in u.attrs
     if has_forgotten and len(longitudes) > 1 and model.coordinate_names()[0] in longitudes:
         raise BadInput(f"{u.name} no longer says which of {longitudes} is its longitude: give x= and y=")
@@ -422,8 +412,8 @@ def _refuse_lost_maps(dataset: Any, u: Any, model: Any) -> None:
     if not is_stale and (named or "dtype" in u.encoding):
         return
     maps = {name: variable for name, variable in dataset.variables.items() if variable.dims[-2:] == u.dims[-2:]
-            and variable.ndim > 1 and _census_copy.is_longitude_or_latitude(name, variable)}
-    longitudes = [name for name, variable in maps.items() if _census_copy.is_longitude(name, variable)]
+            and variable.ndim > 1 and _census_description.is_longitude_or_latitude(name, variable)}
+    longitudes = [name for name, variable in maps.items() if _census_description.is_longitude(name, variable)]
     x, y = model.coordinate_names()[:2]
     if is_stale and len(longitudes) > 1 and x in longitudes and x not in _KNOWN_LONGITUDES:
         raise BadInput(f"{u.name} no longer says which of {longitudes} is its longitude: give x= and y=")
@@ -441,7 +431,8 @@ def _refuse_lost_maps(dataset: Any, u: Any, model: Any) -> None:
 def _refuse_renamed_cells(dataset: Any, chosen: str | None = None) -> None:
     """The census knows the cells of a C-grid only by the names of their maps, and without those takes others."""
     for name, ours in dataset.variables.items():
-        if name == chosen or ours.ndim < 2 or not ("source" in ours.encoding and _census_copy.is_longitude(name, ours)):
+        if name == chosen or ours.ndim < 2 or not (
+                "source" in ours.encoding and _census_description.is_longitude(name, ours)):
             continue
         for path, file in _sources(dataset, name):
             for old in sorted(_KNOWN_LONGITUDES & set(file.variables)) if name not in file.variables else ():
@@ -496,7 +487,7 @@ def _refuse_dropped_cells(dataset: Any, u: Any, model: Any) -> None:
 def _refuse_lost_orientation(dataset: Any, u: Any) -> None:
     """Without the name that says so, a velocity that has been turned to the east would be turned again."""
     for path, file in _sources(dataset, u.name) if not u.attrs.get("standard_name") else ():
-        if u.name in file.variables and _census_copy.is_eastward(file.variables[u.name]):
+        if u.name in file.variables and _census_description.is_eastward(file.variables[u.name]):
             raise BadInput(f"{u.name} is eastward in {path}, but has lost its standard_name or long_name: give "
                            'components="east", or "grid" if you have turned it')
 

@@ -100,7 +100,7 @@ def library_call(function: Function) -> Function:
     def call(*arguments: Any, rereadable: Any = (), self_contained: bool = False, **keywords: Any) -> Any:
         if not isinstance(self_contained, (bool, np.bool_)):
             raise BadInput(f"`self_contained` must be True or False, and not {self_contained!r}")
-        paths = list(rereadable) if isinstance(rereadable, (list, tuple)) else [rereadable]
+        paths = list(rereadable or ()) if isinstance(rereadable, (list, tuple, type(None))) else [rereadable]
         if not all(isinstance(path, (str, os.PathLike)) for path in paths):
             raise BadInput(f"`rereadable` takes the path of a file or a folder, or a list of them, not {rereadable!r}")
         outer = _present_call.set(PresentCall(functools.partial(_describe_call, function, arguments, keywords), paths,

@@ -10,7 +10,7 @@ from .. import _engine
 from .._errors import BadInput
 from ._notebook import is_in_notebook
 
-_REPEATED = ("kill", "freeze", "copy_of", "measure")
+_REPEATED = ("kill", "freeze", "measure")
 
 defaults: dict[str, Any] = {}  # of all jobs; `connect` sets the pool
 

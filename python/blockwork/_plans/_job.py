@@ -464,6 +464,10 @@ class Job(StatisticsSteps, OutputSteps, AlgorithmSteps, SlidingSteps):
         for table in self._history.arguments_of_type(Table):
             table._rows_from_pool = None
         _node.claim()
+        run_options.finish_may_change_outputs = finish is not None
+        return self._run_here(run_options, finish)
+
+    def _run_here(self, run_options: Any, finish: Callable[[Result], None] | None) -> Result:
         inputs = list({id(one): one for one in [*self._inputs, *self._sources]}.values())
         named = self._variables.values()
         reachable = self._variables.reachable()
@@ -535,7 +539,6 @@ class Job(StatisticsSteps, OutputSteps, AlgorithmSteps, SlidingSteps):
                 finish: Callable[[Result], None] | None) -> Result:
         results = []
         of_result = repr((identity, times))  # the engine does not compare this job's input for a later one
-        run_options.finish_may_change_outputs = finish is not None
 
         def result_from(raw: Any) -> Result:
             return Result(self.grid, raw, of_result, loose.fingerprint if loose else b"")

@@ -67,6 +67,8 @@ def recognise(paths: Sequence[str] | Dataset, options: Mapping[str, Any]) -> Any
             setattr(known, name, kind(options[name]))
     if (known.x is None) != (known.y is None):
         raise BadInput("give both x and y, or neither")
+    if isinstance(paths, _engine.Dataset):
+        return _engine.find_model_grid(paths, known)
     opened = _engine.Dataset.ignoring_valid_range if options.get("ignore_valid_range") else _engine.Dataset
     return _engine.find_model_grid(paths._raw if isinstance(paths, Dataset) else opened(paths), known)
 

@@ -1,6 +1,8 @@
-"""Undoes xarray's decoding of a variable, so that a copy holds the numbers that its file did."""
+"""Undoes xarray's decoding of a variable, so that the census is given the numbers that its file holds."""
 
+import functools
 import warnings
+from collections.abc import Mapping
 from typing import Any
 
 import numpy as np
@@ -45,6 +47,12 @@ def has_unmasked_land(variable: Any) -> bool:
     return any(not np.isnan(_as_xarray_decodes(_cast(fill, dtype), undone)).all() for fill in fills)
 
 
+def is_packed_alike(one: Mapping[str, Any], other: Mapping[str, Any]) -> bool:
+    return str(one.get("_Unsigned")) == str(other.get("_Unsigned")) and all(
+        np.array_equal(np.ravel(one.get(key, [])), np.ravel(other.get(key, [])), equal_nan=True)
+        for key in PACKING if key != "_Unsigned")
+
+
 def holds_fill(name: str) -> BadInput:
     return BadInput(f"xarray does not mask the land of {name}, which holds a fill value. Pass the paths instead, or "
                     "mask it with .where() first")
@@ -66,28 +74,28 @@ def _cast(numbers: Any, dtype: np.dtype) -> np.ndarray:
 
 
 class StoredForm:
-    """The type and attributes with which a variable is written, and the numbers that stand for its values."""
+    """The type and attributes with which a file would store a variable, and the numbers that stand for its values."""
 
     def __init__(self, name: str, variable: Any, is_changed: bool) -> None:
-        self._name, self._variable = name, variable
+        self._name, self._variable, self.is_changed = name, variable, is_changed
         undone = _undone(variable)
         stored_type = np.dtype(variable.encoding.get("dtype", variable.dtype))
-        self._packs = bool(undone) and variable.dtype.kind == "f" and (
+        self.packs = bool(undone) and variable.dtype.kind == "f" and (
             stored_type.kind in "iu" or "scale_factor" in undone or "add_offset" in undone)
         if is_changed:
             self._refuse_if_land_is_lost()
-            undone, self._packs = {}, False
+            undone, self.packs = {}, False
         self._undone = undone
         self._attrs = {key: value for key, value in (variable.encoding | variable.attrs).items()
-                       if key in DESCRIBING and value is not None}
+                       if key in (*DESCRIBING, "calendar") and value is not None}
         if "grid_mapping" in self._attrs:  # a script may have put an object there
             self._attrs["grid_mapping"] = str(self._attrs["grid_mapping"])
         self._attrs |= undone | {key: variable.attrs[key] for key in PACKING if key in variable.attrs}
-        dtype = stored_type if self._packs else variable.dtype
-        self._signed = np.dtype({"bool": "i1", "float16": "f4"}.get(dtype.name, dtype.name))
-        is_unsigned = str(self._attrs.pop("_Unsigned", "")).lower() == "true" and self._signed.kind == "i"
-        self._dtype = np.dtype(f"u{self._signed.itemsize}") if is_unsigned else self._signed
-        self._fill, self._missing = (_cast(self._attrs.pop(key, []), self._signed).view(self._dtype)
+        dtype = stored_type if self.packs else variable.dtype
+        self.signed_type = np.dtype({"bool": "i1", "float16": "f4"}.get(dtype.name, dtype.name))
+        is_unsigned = str(self._attrs.pop("_Unsigned", "")).lower() == "true" and self.signed_type.kind == "i"
+        self.dtype = np.dtype(f"u{self.signed_type.itemsize}") if is_unsigned else self.signed_type
+        self._fill, self._missing = (_cast(self._attrs.pop(key, []), self.signed_type).view(self.dtype)
                                      for key in ("_FillValue", "missing_value"))
 
     def _refuse_if_land_is_lost(self) -> None:
@@ -107,32 +115,36 @@ class StoredForm:
         if not np.isin(values[is_suspect], marks).all():
             raise holds_fill(self._name)
 
-    def create_in(self, file: Any) -> Any:
-        for axis, size in self._variable.sizes.items():
-            if axis not in file.dimensions:
-                file.createDimension(axis, size)
-        stored = file.createVariable(self._name, self._dtype, self._variable.dims,
-                                     fill_value=self._fill[0] if self._fill.size else False)
-        stored.set_auto_maskandscale(False)
-        stored.setncatts(self._attrs | ({"missing_value": self._missing} if self._missing.size else {}))
-        return stored
+    def attributes(self) -> dict[str, Any]:
+        marks = {"_FillValue": self._fill[:1], "missing_value": self._missing}
+        return self._attrs | {key: numbers for key, numbers in marks.items() if numbers.size}
+
+    @functools.cached_property
+    def _all_decoded(self) -> np.ndarray:
+        numbers = np.arange(1 << 8 * self.dtype.itemsize, dtype=f"u{self.dtype.itemsize}")
+        return _as_xarray_decodes(numbers.view(self.signed_type), self._undone)
+
+    def _decoded(self, stored: np.ndarray) -> np.ndarray:
+        if self.dtype.itemsize <= 2:
+            return self._all_decoded[stored.view(f"u{self.dtype.itemsize}")]
+        return _as_xarray_decodes(stored.view(self.signed_type), self._undone)
 
     def pack(self, values: np.ndarray) -> np.ndarray:
         """Raises NotAsStored unless xarray would unpack the result to the same values."""
-        if not self._packs:
-            return values.astype(self._dtype, copy=False)
+        if not self.packs:
+            return values.astype(self.dtype, copy=False)
         marks = np.concatenate([self._fill, self._missing])
-        absent = np.isnan(values) | np.isin(values, _as_xarray_decodes(marks.view(self._signed), self._undone))
+        absent = np.isnan(values) | np.isin(values, self._decoded(marks))
         scale, offset = np.ravel(self._undone.get("scale_factor", 1)), np.ravel(self._undone.get("add_offset", 0))
         with np.errstate(all="ignore"):  # the comparison below finds values beyond the type
             exact = (values.astype(float) - offset) / scale
-            stored = (exact if self._dtype.kind == "f" else np.rint(exact)).astype(self._dtype)
-        again = _as_xarray_decodes(stored.view(self._signed), self._undone)
+            stored = (exact if self.dtype.kind == "f" else np.rint(exact)).astype(self.dtype)
+        again = self._decoded(stored)
         # Where the stored numbers are finer than the values, xarray has rounded them for good.
-        tolerance = 2 * np.finfo(values.dtype).eps if self._dtype.itemsize >= values.itemsize else 0
+        tolerance = 2 * np.finfo(values.dtype).eps if self.dtype.itemsize >= values.itemsize else 0
         if not (np.isclose(again, values, rtol=tolerance, atol=0) | absent).all():
             raise NotAsStored(self._name)
-        if self._dtype.kind != "f" and absent.any() and not marks.size:
+        if self.dtype.kind != "f" and absent.any() and not marks.size:
             raise NotAsStored(self._name)
         if marks.size:
             stored[absent] = marks[0]

@@ -15,7 +15,7 @@ from .. import _engine
 from .._workers import _state
 from . import _reader_process
 from .._errors import BadInput, JobFailed, warn
-from ._stamps import GONE, Chunks, Version, header_of, is_other_header, name_if_remote, place_of, without_secrets
+from ._stamps import GONE, Chunks, Version, header_of, is_other_header, place_of, without_secrets
 from ._xarray import close_at_exit, path_of
 
 _SELECTIONS_OF_ZARR = [f"{kind}_selection" for kind in ("basic", "block", "coordinate", "mask", "orthogonal")]
@@ -208,22 +208,6 @@ class RemoteInput(contextlib.AbstractContextManager):
             return cells
 
         return read
-
-
-def refuse_replaced_files(arrays: Iterable[Any]) -> None:
-    """For remote files that the script reads itself, and the engine cannot. Its own handles remember the old ones."""
-    with contextlib.ExitStack() as cleanup:
-        cleanup.callback((reader := _reader_process.ReaderProcess()).stop)
-        for array in arrays:
-            if not hasattr(array, "datastore") or not (name := name_if_remote(array)) or path_of(array):
-                continue
-            try:
-                then, pickled = header_of(array), pickle_of(array)
-                now = reader.call(name, _reader_process.open_array, pickled)
-            except Exception:  # only the script can open it
-                return
-            if is_other_header(then, now):
-                raise BadInput(f"{name} was replaced after the script had opened it: open it again")
 
 
 def _refuse_writing(*_: Any, **__: Any) -> None:

@@ -241,16 +241,6 @@ async def _ask_about(store: Any, keys: Iterable[str], ask: Callable = _version_o
     return found
 
 
-async def version_if_present(store: Any, key: str) -> Version | None:
-    return (await _ask_about(store, [key])).get(key)
-
-
-def versions_of(store: Any, keys: Iterable[str], ask: Callable = _version_of_key) -> Chunks:
-    from zarr.core.sync import sync
-
-    return sync(_ask_about(store, keys, ask))
-
-
 async def _listing(store: Any, prefix: str) -> Chunks:
     if not hasattr(store, "fs"):
         return {one["path"]: Version.of(one) for one in await store.store.list(prefix or None).collect_async()}

@@ -5,13 +5,11 @@ s3://BUCKET~1/KEY, under which the engine knows those settings, so that they nev
 URL. An object with an option that we do not know is not recognised, and its own library reads it.
 """
 
-import contextlib
-import ctypes
 import functools
 import json
 import os
 import re
-from collections.abc import Callable, Iterable, Iterator, Mapping
+from collections.abc import Callable, Mapping
 from typing import Any
 
 from .. import _engine
@@ -19,9 +17,6 @@ from .._errors import BadInput, JobFailed
 from .._fingerprint._identity import is_url
 from ._lazy import NOT_RECOGNISED, require
 from ._retries import pause_after_failure
-
-_ALIASES_VARIABLE = "BLOCKWORK_S3_ALIASES"
-_SIGNED_URLS_VARIABLE = "BLOCKWORK_SIGNED_URLS"
 
 # Options that change how bytes arrive, but not which.
 _HARMLESS = {"asynchronous", "loop", "skip_instance_cache", "use_listings_cache", "listings_expiry_time", "block_size",
@@ -36,20 +31,6 @@ _SETTING_OF_OPTION = {option: setting for setting, options in _SETTINGS.items() 
 
 _aliases: dict[str, dict[str, str]] = {}
 openers: dict[str, Callable[..., Any]] = {}  # by URL, what opens it with xarray as the script did
-
-
-@contextlib.contextmanager
-def environment_for(words: Iterable[str]) -> Iterator[dict[str, str]]:
-    """Tells another process the aliases and signatures that these use. Keys must not be on its command line."""
-    urls = list(filter(is_url, words))
-    used = {bucket: _aliases[bucket] for url in urls if (bucket := url.split("/")[2]) in _aliases}
-    environment = {_ALIASES_VARIABLE: json.dumps(used)} if used else {}
-    close_on_exec = 1  # conda's Python has no os.memfd_create, but the C library has
-    with open(ctypes.CDLL(None).memfd_create(b"signed-urls", close_on_exec), "w") as file:
-        if signed := set(map(_engine.signed_url, urls)) - set(urls):
-            print(*signed, sep="\n", file=file, flush=True)
-            environment[_SIGNED_URLS_VARIABLE] = f"/proc/{os.getpid()}/fd/{file.fileno()}"
-        yield environment
 
 
 def _s3_url(path: str, options: Mapping[str, Any]) -> str:

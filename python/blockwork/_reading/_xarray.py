@@ -130,7 +130,7 @@ class Files:
         self._views: dict[Any, tuple[Any, LazyArray | None]] = {}
         self._computed: dict[str, dict[tuple, np.ndarray]] = {}  # see Translator
         self.is_read_once = False  # likewise
-        self._watch, self._script = Watch(lists_remote=True), os.getpid()
+        self._watch, self._script = Watch(), os.getpid()
 
     def add(self, sources: Sequence[Any]) -> None:
         """Also forgets all views, since a variable may have been loaded and changed."""
@@ -139,10 +139,8 @@ class Files:
         if any(any(self._arrays_under(source)) for source in sources):
             _versions.warn_if_untested()
 
-    def inspect(self, sources: Sequence[Any], afresh: bool = False) -> None:
+    def inspect(self, sources: Sequence[Any]) -> None:
         """Reads the headers. Raises BadInput if a file is no longer the one that xarray opened."""
-        if afresh:
-            self._files, self._checked, self._misread = {}, {}, {}
         paths = sorted({path for source in sources for path, _ in self._arrays_under(source)}
                        - self._files.keys())
         with contextlib.suppress(*NOT_RECOGNISED):

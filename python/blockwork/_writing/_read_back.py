@@ -64,8 +64,8 @@ def local_copy(path: str, folder: str) -> str:
 
 
 @contextlib.contextmanager
-def as_published(path: str, summary: bytes) -> Iterator[str]:
-    """Gives a path from which to read the output with that summary, whatever is given its name meanwhile."""
+def held_as_published(path: str, summary: bytes) -> Iterator[int]:
+    """Gives a descriptor of the output with that summary, or -1 for a URL. Raises JobFailed if it is another."""
     def check() -> None:
         if not _engine.is_as_published(path, held, summary):
             raise JobFailed(f"{path} has been replaced or changed since the job wrote it; run it again, with an "
@@ -73,16 +73,24 @@ def as_published(path: str, summary: bytes) -> Iterator[str]:
 
     path, held = path.rstrip("/"), -1
     with contextlib.ExitStack() as cleanup:
-        folder = cleanup.enter_context(tempfile.TemporaryDirectory(prefix="blockwork-output-"))
-        if "://" in path:
-            readable = path if path.endswith(".zarr") else local_copy(path, folder)
-        else:
+        if "://" not in path:
             with contextlib.suppress(FileNotFoundError):
                 cleanup.callback(os.close, held := os.open(path, os.O_PATH))
+        check()
+        yield held
+        check()
+
+
+@contextlib.contextmanager
+def as_published(path: str, summary: bytes) -> Iterator[str]:
+    """Gives a path from which to read the output with that summary, whatever is given its name meanwhile."""
+    path = path.rstrip("/")
+    with tempfile.TemporaryDirectory(prefix="blockwork-output-") as folder, held_as_published(path, summary) as held:
+        if "://" in path:
+            yield path if path.endswith(".zarr") else local_copy(path, folder)
+        else:
             os.symlink(f"/proc/self/fd/{held}", readable := os.path.join(folder, os.path.basename(path)))
-        check()
-        yield readable
-        check()
+            yield readable
 
 
 def open_dataset(path: str, **options: Any) -> "xarray.Dataset":

@@ -1,4 +1,4 @@
-"""Writes what the census may use of a Dataset as NetCDF, in the form in which its files had it.
+"""Describes to the engine what the census may use of a Dataset, as files in the form that its own had.
 
 xarray and the census decode some files differently: xarray ignores the fill value of packed ROMS
 output, for one, and unpacks in float32. So values are packed again, and only the census decodes.
@@ -6,32 +6,31 @@ And `xr.merge` keeps one of two coordinates of the same name, which is all that 
 from its v. So fields from different files go into different files again, each with its own.
 """
 
-import concurrent.futures
 import contextlib
 import functools
-import hashlib
 import os
 import re
-import sys
 import warnings
-from collections.abc import Callable, Collection, Iterator, Mapping
+from collections.abc import Callable, Collection, Mapping
 from typing import Any
 
 import numpy as np
 
-from .._plans import _fields
-from .._reading import _graphs, _urls
+from .. import _engine
+from .._fingerprint._digest import digest_of
+from .._reading import _urls
 from .._reading._description import Role, header_of
 from .._errors import BadInput
-from .._reading._packing import DESCRIBING, PACKING, NotAsStored, StoredForm
+from .._reading._packing import DESCRIBING, PACKING
 from .._reading._replaced import open_afresh
-from .._reading._retries import repeated
+from .._reading._script_input import ScriptInput
+from .._writing._outputs import _attributes, _type_of
+from ._census_cells import Cells, InMemory, Lazy
+from ._padded_snapshots import PaddedSnapshots
 
 # The names that the census looks for by itself: see docs/spec/grids.md.
 VELOCITIES = re.compile("[uv](|o|oce)|vozocrtx|vomecrty|[UV](|VEL)")
 _COORDINATES = re.compile("(?i:.*(lon|lat).*)|[xy]_rho|glamt|gphit|XC|YC")
-
-_MAX_CELLS_AT_ONCE = 1 << 24
 
 
 def _units(variable: Any) -> str:
@@ -92,19 +91,13 @@ def open_file(path: str, **options: Any) -> Any:
         return open_afresh(path, engine="zarr" if os.path.isdir(path) else None, **options)
 
 
-def digest_of(path: str) -> str:
-    """The same cells give a copy with the same bytes."""
-    with open(path, "rb") as copy:
-        return hashlib.file_digest(copy, "sha256").hexdigest()
-
-
 class Description:
-    """For each file to be written, its variables. Those of fields stay lazy until they are written."""
+    """For each of those files, its variables. The fields are blank until `add_cells` is called."""
 
-    def __init__(self, dataset: Any, options: Mapping[str, Any], named: Collection[str],
+    def __init__(self, script: ScriptInput, options: Mapping[str, Any], named: Collection[str],
                  projections_of: Callable[[str], dict[str, dict[str, Any]]]) -> None:
         """`projections_of` gives the attributes of the variables that may be a field's `grid_mapping`."""
-        self._dataset = dataset
+        self._script, self._dataset = script, (dataset := script.dataset)
         self.may_have_lost_land: set[str] = set()  # fields whose files have land that they lack
         variables = {name: dataset.variables[name] for name in used_names(dataset, named)}
         self._fields = [name for name, variable in variables.items() if variable.dims != (name,) and (
@@ -112,8 +105,7 @@ class Description:
             or name in (options.get("measure") or ()))]
         self._projections = {name: attrs for field in self._fields for name, attrs in projections_of(field).items()}
         self.chosen_coordinates: Collection[str] = ()  # those that the census takes for the cells'
-        self.time_axes: dict[str, str] = {}  # of each field, the one that the census takes for time, or ""
-        self._has_values: dict[str, np.ndarray] = {}  # for each field with snapshots, whether each has any
+        self._cells: dict[int, tuple[Any, Cells]] = {}  # by its id, a variable and its cells
         self._files: dict[str | None, dict[str, Any]] = {}
         for name in self._fields:  # one that was computed has no source, and goes with another
             source = variables[name].encoding.get("source")
@@ -186,123 +178,102 @@ class Description:
                 variables[name].attrs["coordinates"] = " ".join(
                     str(other) for other in self._dataset[name].coords if other in self._others)
 
-    def write(self, folder: str, with_fields: bool = True) -> list[str]:
-        """Returns the paths. Little of a field is in memory at any time."""
-        if with_fields:
+    def add_cells(self, time_axes: Mapping[str, str]) -> None:
+        """`time_axes` has that of u and that of v, if xarray may have padded their snapshots."""
+        with self._script.reading(*self._repeated.values()):
             self._refuse_moving_coordinates()
-        paths, changed = [], set()
-        for variables in self._files.values():
-            paths.append(os.path.join(folder, "Dataset" + (f"-{len(paths) + 1}" if paths else "")))
-            while True:
-                try:
-                    self._write_file(variables, paths[-1], changed, with_fields)
-                    break
-                except NotAsStored as error:
-                    changed.add(*error.args)
-        return paths
+        dims = {name: self._dataset.variables[name].dims for name in time_axes}
+        axes = {name: dims[name].index(axis) for name, axis in time_axes.items() if axis in dims[name]}
+        padded = PaddedSnapshots(self._script, axes)
+        for name, variable in self._field_variables().items():
+            cells = InMemory(name, variable, self._script, is_field=True) if variable._in_memory else Lazy(
+                name, variable, self._script)
+            self._cells[id(variable)] = variable, cells
+            if name in axes and len(axes) == 2:
+                if isinstance(cells, Lazy):
+                    cells.on_read = functools.partial(padded.check_box, name)
+                else:
+                    padded.check_all(name)
 
-    def _write_file(self, variables: dict[str, Any], path: str, changed: set[str], with_fields: bool) -> None:
-        import netCDF4
-        import xarray
+    def _field_variables(self) -> dict[str, Any]:
+        return {name: one for file in self._files.values() for name, one in file.items() if name in self._fields}
 
-        axes = {name: _as_axis(variable) for name, variable in variables.items()
-                if variable.dims == (name,) or (variable.ndim < 2 and _holds_dates(variable))}
-        dates = " ".join(str(name) for name, variable in axes.items() if variable.dims != (name,))
-        # These mark a made-up ocean, and NEMO's files.
-        source = {key: str(self._dataset.attrs.get(key, "")) for key in ("source", "title")}
-        xarray.Dataset(coords=axes, attrs=source).to_netcdf(path, engine="netcdf4")
-        with netCDF4.Dataset(path, "a") as file:
-            for name, attrs in self._projections.items():
-                if name not in variables:
-                    file.createVariable(name, "i4").setncatts(attrs)
-            for name, variable in variables.items():
-                if name in axes:
-                    continue
-                form = StoredForm(name, variable, is_changed=name in changed)
-                stored = form.create_in(file)
-                if name in self._fields and "dtype" not in variable.encoding:
-                    stored.blockwork_computed = "yes"  # so the census looks for land that has become a value
-                if name in self._fields and name in changed | self.may_have_lost_land:
-                    stored.blockwork_changed = "yes"  # likewise
-                if dates and name in self._fields:
-                    stored.coordinates = f"{getattr(stored, 'coordinates', '')} {dates}"
-                if with_fields or name not in self._fields:
-                    with _reading_here(variable) as read:
-                        for index in _slices(variable.shape):
-                            part = repeated(functools.partial(read, variable[index]))
-                            if name in self._fields:
-                                form.refuse_unknown_land(part)
-                                self._note_snapshots(name, index, part)
-                            stored[index] = form.pack(part)
+    def sampling(self) -> contextlib.AbstractContextManager[None]:
+        """The engine looks at a few cells of the fields while it plans."""
+        return self._script.reading(*self._field_variables().values())
 
-    def _note_snapshots(self, name: str, index: Any, part: np.ndarray) -> None:
-        field = self._dataset.variables[name]
-        if self.time_axes.get(name) not in field.dims:
-            return
-        axis, place = field.dims.index(self.time_axes[name]), () if index is ... else index
-        has = self._has_values.setdefault(name, np.zeros(field.shape[axis], bool))
-        if axis >= len(place):
-            has |= np.isfinite(part).any(axis=tuple(one for one in range(part.ndim) if one != axis - len(place)))
-        elif not has[place[axis]]:
-            has[place[axis]] = np.isfinite(part).any()
+    def _cells_of(self, name: str, variable: Any) -> Cells:
+        if id(variable) not in self._cells:
+            if name in self._fields:
+                return Cells(name, variable)
+            stored = _as_axis(variable) if _is_axis(name, variable) else variable
+            self._cells[id(variable)] = variable, InMemory(name, stored, self._script, is_field=False)
+        return self._cells[id(variable)][1]
 
-    def refuse_padded_snapshots(self, u: str, v: str) -> None:
-        """After `write`. xarray's outer join gives NaN for a velocity whose file is missing, which would be land."""
-        for one, other in (u, v), (v, u):
-            has, other_has = self._has_values.get(one), self._has_values.get(other)
-            if has is None or other_has is None or not has.any():
-                return
-            if (lacking := np.flatnonzero(other_has & ~has)).size:
-                raise BadInput(f"snapshot {lacking[0]} has values of {other} but none of {one}, as when xarray has "
-                               f"joined files and one of {one} was missing. Add it, leave out that snapshot, or pass "
-                               "the paths instead")
+    def _headers(self, variables: dict[str, Any]) -> list[tuple[tuple, Cells]]:
+        """For each variable of one file: its name, dimensions, shape, type and attributes; and its cells."""
+        dates = " ".join(str(name) for name, one in variables.items() if _is_axis(name, one) and one.dims != (name,))
+        headers = []
+        for name, variable in sorted(variables.items(), key=lambda item: not _is_axis(*item)):
+            cells = self._cells_of(name, variable)
+            attrs = cells.form.attributes()
+            if name in self._fields and "dtype" not in variable.encoding:
+                attrs["blockwork_computed"] = "yes"  # so the census looks for land that has become a value
+            if name in self._fields and (cells.form.is_changed or name in self.may_have_lost_land):
+                attrs["blockwork_changed"] = "yes"  # likewise
+            if dates and name in self._fields:
+                attrs["coordinates"] = f"{attrs.get('coordinates', '')} {dates}"
+            dtype = np.dtype("S1") if cells.variable.encoding.get("is_text") else cells.form.dtype
+            headers.append(((str(name), list(map(str, variable.dims)), variable.shape, _type_of(dtype),
+                             _attributes(attrs)), cells))
+        for name in sorted(self._projections.keys() - variables.keys()):
+            headers.append(((name, [], (), ("i", 4), _attributes(self._projections[name])), Cells(name, _zero())))
+        return headers
 
+    def _about_files(self) -> dict[str, tuple]:
+        """These mark a made-up ocean, and NEMO's files."""
+        return _attributes({key: str(self._dataset.attrs.get(key, "")) for key in ("source", "title")})
 
-def _cells_of(part: Any, **options: Any) -> np.ndarray:
-    """`values` would drop a mask that Dask's chunks have."""
-    if not hasattr(part._data, "dask"):
-        return part.values
-    cells = part._data.compute(**options)
-    return _fields.unmasked(cells) if part.dtype.kind == "f" else np.asarray(cells)
+    def for_engine(self) -> Any:
+        """The engine's Dataset."""
+        return _engine.dataset_of([
+            _engine.supplied_file("Dataset" + (f"-{number + 1}" if number else ""), self._about_files(),
+                                  [(*header, cells.supplier()) for header, cells in self._headers(variables)])
+            for number, variables in enumerate(self._files.values())])
+
+    def declare_in(self, job: Any) -> None:
+        """Makes the lazy fields the job's input, and puts all else into its fingerprint."""
+        files = list(map(self._headers, self._files.values()))
+        job.grid._input = self._script.reader
+        job._sources += [cells.source for file in files for _, cells in file if isinstance(cells, Lazy)]
+        job._other_inputs.append(self._dataset)  # no output may replace its files
+        job._identity += [repr([self._about_files(), *([header for header, _ in file] for file in files)]), digest_of(
+            [cells.source for file in files for _, cells in file if isinstance(cells, InMemory)])]
 
 
-@contextlib.contextmanager
-def _reading_here(variable: Any) -> Iterator[Callable[[Any], np.ndarray]]:
-    """Gives what reads a part of it. In Dask's other processes, no `Watch` would see Zarr miss a chunk."""
-    if not _is_computed_elsewhere(variable._data):
-        yield _cells_of
-        return
-    import dask.threaded
+def _zero() -> Any:
+    import xarray
 
-    with concurrent.futures.ThreadPoolExecutor(_graphs.thread_count(variable._data)) as pool:
-        yield functools.partial(_cells_of, scheduler=dask.threaded.get, pool=pool)
+    return xarray.Variable((), np.int32(0))
 
 
-def _is_computed_elsewhere(data: Any) -> bool:
-    """And need not be, as an array must that was persisted on a cluster."""
-    if not hasattr(data, "dask"):
-        return False
-    import dask.threaded
-
-    if dask.base.get_scheduler(collections=[data]) in (dask.threaded.get, dask.local.get_sync):
-        return False
-    return not ("distributed" in sys.modules and sys.modules["distributed"].futures_of(data))
+def _is_axis(name: str, variable: Any) -> bool:
+    return variable.dims == (name,) or (variable.ndim < 2 and _holds_dates(variable))
 
 
 def _as_axis(variable: Any) -> Any:
-    """Dates keep their units and calendar. Other values are written as they are."""
+    """As xarray would write it. Dates keep their units and calendar. Of text, the census needs only the length."""
     import xarray
 
     encoding = {key: variable.encoding[key] for key in ("units", "calendar") if key in variable.encoding}
     attrs = {key: value for key, value in variable.attrs.items()
              if key in (*DESCRIBING, *PACKING, "calendar")}
-    return xarray.Variable(variable.dims, variable.values, attrs,
-                           encoding | {"dtype": "f8"} if encoding and variable.dtype.kind in "MmO" else {})
-
-
-def _slices(shape: tuple[int, ...]) -> Iterator[Any]:
-    leading = next((n for n in range(len(shape) - 1) if np.prod(shape[n:]) <= _MAX_CELLS_AT_ONCE), len(shape) - 2)
-    return (index or ... for index in np.ndindex(shape[:max(leading, 0)]))
+    stored = xarray.conventions.encode_cf_variable(xarray.Variable(
+        variable.dims, variable.values, attrs,
+        encoding | {"dtype": "f8"} if encoding and variable.dtype.kind in "MmO" else {}))
+    if stored.dtype.kind not in "fiu":
+        return xarray.Variable(variable.dims, np.zeros(variable.shape, "i1"), attrs, {"is_text": True})
+    return xarray.Variable(variable.dims, stored.values, stored.attrs)
 
 
 def _own_coordinates(files: Mapping[Any, dict[str, Any]], others: dict[str, Any]) -> dict[Any, dict[str, Any]] | None:
