@@ -8,6 +8,7 @@
 //   DRAFT_NO_EXCHANGE=WHEN    a rename takes no flags, as on NFS. With "last", the swap waits for a
 //                             call that will give the draft the name
 //   DRAFT_NO_LINKS=1          there are no hard links to a draft
+//   DRAFT_FAILED_LINK=1       a link to an output that was set aside fails with EIO
 //   DRAFT_DIE_IF_VACANT=1     the process is killed as soon as it has moved an output away
 //   DRAFT_DIE_AT_EXCHANGE=N   the process is killed just before its Nth exchange of two names
 //   DRAFT_HUNG=FILE           rmdir hangs in the process whose id is in that link
@@ -92,6 +93,10 @@ int rename(const char* from, const char* to) {
 }
 
 int link(const char* from, const char* to) {
+  if (std::getenv("DRAFT_FAILED_LINK") != nullptr &&
+      std::filesystem::path(from).filename().native().starts_with("earlier")) {
+    return fail_with(EIO);
+  }
   if (std::filesystem::path(to).stem() == "out" && access(to, F_OK) != 0) {
     if (std::getenv("DRAFT_NO_LINKS") != nullptr) return fail_with(EPERM);
     if (const char* file = std::getenv("DRAFT_SWAP_IN"); file != nullptr) {

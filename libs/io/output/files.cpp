@@ -165,7 +165,10 @@ bool is_same_file(const fs::path& one, const fs::path& other) {
 // also says it if the request was repeated.
 bool take_vacant_name(const fs::path& file, const fs::path& name) {
   if (::link(file.c_str(), name.c_str()) == 0) return true;
-  if (errno != EEXIST) return ::rename(file.c_str(), name.c_str()) == 0;
+  // Any other error says nothing about the name, and a rename would destroy what has it.
+  if (struct stat about{}; errno != EEXIST && ::lstat(name.c_str(), &about) != 0) {
+    return errno == ENOENT && ::rename(file.c_str(), name.c_str()) == 0;
+  }
   const bool is_own = is_same_file(file, name);
   errno = EEXIST;
   return is_own;
