@@ -9,6 +9,7 @@ namespace {
 // How many columns a model may repeat at the start and at the end of each row.
 constexpr std::array<std::pair<int, int>, 3> repeated_columns{{{0, 0}, {0, 1}, {1, 1}}};
 constexpr double min_closed_share = 0.25;
+constexpr std::int64_t min_columns_of_cap = 16;
 
 // For each entry of `repeated_columns`, the share of some rows whose two ends then meet.
 using SeamShares = std::array<double, repeated_columns.size()>;
@@ -66,6 +67,21 @@ std::int64_t column_of_return(const Coordinates2D& points) {
   return 0;
 }
 
+// The rows of an Arctic cap may all begin and end at one of the grid's poles. They turn sharply
+// there, so no seam is found. This tells those from rows that were cut short.
+bool has_ends_apart(const Coordinates2D& points) {
+  const std::vector<Position> west = points.positions({{0, 2}, {points.rows, 4}});
+  const std::vector<Position> east =
+      points.positions({{0, points.columns - 3}, {points.rows, points.columns - 2}});
+  std::int64_t apart = 0;
+  for (std::int64_t j = 0; j < points.rows; ++j) {
+    const Position step = difference(west[2 * j + 1], west[2 * j]);
+    const Position gap = difference(west[2 * j], east[j]);
+    apart += dot(gap, gap) > 36 * dot(step, step) ? 1 : 0;
+  }
+  return 4 * apart >= points.rows;
+}
+
 }  // namespace
 
 CellPositions::CellPositions(Coordinates2D points, Stagger stagger, std::int64_t columns)
@@ -112,8 +128,10 @@ std::vector<Position> CellPositions::wrapped_points(const Box& box) const {
 }
 
 CellPositions CellPositions::with_any_fold() && {
-  if (periodic_ && !points_.metres)
-    fold_ = find_fold(points_.rows, columns_, [this](const Box& box) { return as_stored(box); });
+  if (points_.metres || (!periodic_ && columns_ < min_columns_of_cap)) return std::move(*this);
+  fold_ = find_fold(points_.rows, columns_, [this](const Box& box) { return as_stored(box); });
+  if (fold_ && !periodic_) periodic_ = !has_ends_apart(points_);
+  if (!periodic_) fold_.reset();
   return std::move(*this);
 }
 

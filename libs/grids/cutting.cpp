@@ -99,8 +99,12 @@ std::array<IndexRange, 2> box_around(const Selection& selection, const ModelAxes
   }
   const std::optional<IndexRange> rows = range_around(in_row, false);
   const std::optional<IndexRange> columns = range_around(in_column, grid.periodic());
-  if (rows && columns) return {*rows, *columns};
-  throw BadInput("--select selects nothing, since no cell lies in its ranges of y and x");
+  if (!rows || !columns)
+    throw BadInput("--select selects nothing, since no cell lies in its ranges of y and x");
+  // Only whole rows can be folded. In a part of them, an eddy on the fold would be listed twice.
+  const std::optional<Fold> fold = axes.fold();
+  if (!fold || rows->first + rows->count <= fold->row_sum / 2) return {*rows, *columns};
+  return {{{rows->first, grid.rows() - rows->first}, {0, grid.columns()}}};
 }
 
 // `places` are the columns to take, if they go across the seam.

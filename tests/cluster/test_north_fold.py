@@ -5,7 +5,7 @@ import random
 import netCDF4
 import numpy as np
 import pytest
-from oceans import census
+from oceans import census, read_rows
 from test_census_grids import LAYOUT, check, checked, grid_fields, kilometres_between, noise, write
 
 Tripolar = grid_fields.Tripolar
@@ -36,6 +36,32 @@ def test_a_vortex_that_crosses_the_fold_is_one_eddy_on_one_track(jobs, kind, lay
         tracks.append(row["track"])
     assert len(rows) == len(truth)
     assert tracks[:2] == tracks[2:] and len(set(tracks)) == 2
+
+
+class Murray(Tripolar):
+    """As in MOM and POP, all rows of the cap meet at its two poles, and the seam is at one of them."""
+
+    def __init__(self, kind, rows):
+        super().__init__(**grid_fields.FOLDS[kind], rows=rows, around=480)
+        self.vortices = [(80, rows - 3, 120e3, 0.5), (315, rows - 4, 130e3, -0.6)]
+
+    def at(self, i, j):
+        angle, below = 2 * np.pi * (i - self.halo // 2 - self.pole + 1e-7) / 480, self.rows - 1 + self.beyond - j
+        w = abs(np.tan(angle / 2)) * np.exp(0.5j * np.pi * np.minimum(below / 110, 1) * np.sign(np.sin(angle)))
+        z = 0.22 * np.conj((1 - w) / (1 + w)) * np.exp(np.maximum(below - 110, 0) * 2 * np.pi / 480)
+        return grid_fields.unit(np.stack([2 * z.real, 2 * z.imag, 1 - abs(z) ** 2], axis=-1))
+
+
+@pytest.mark.parametrize("kind, layout, rows, select", [
+    ("nemo-t", "nemo", 60, ""), ("mom", "mom6", 60, ""), ("nemo-f", "nemo", 200, "--select y=72:"),
+    ("mom", "mom6-symmetric", 200, "--select y=72:88")])
+def test_the_arctic_alone_keeps_its_fold(jobs, kind, layout, rows, select):
+    grid, options = Murray(kind, rows), "--threshold=-1e-13 --smooth 1 --land-is-marked"
+    files = write(jobs, grid, layout)
+    found = read_rows(census(jobs, *files, options, select)) if select else checked(jobs, files, options, "1,1,2,5")
+    assert len(found) == 4 and len({row["track"] for row in found}) == 2
+    for vortex in grid_fields.truth(grid):
+        assert min(kilometres_between(row, vortex) for row in found) < 6
 
 
 @pytest.mark.sanitized
