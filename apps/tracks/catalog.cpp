@@ -89,6 +89,8 @@ void Catalog::describe_time() {
   if (stored->name == "date" && stored->type != text) {  // the timestamps of Parquet
     set_if_absent(time, "calendar", "proleptic_gregorian");
   }
+  const bool is_csv = table_.find("id")->type == text;  // Parquet names any other calendar
+  if (is_csv) set_if_absent(time, "calendar", noted_calendar(table_.path()));
   set_if_absent(time, "calendar", options_.calendar);
   const std::string calendar = text_of(time, "calendar");
   const std::string& wanted = options_.calendar;
@@ -99,7 +101,6 @@ void Catalog::describe_time() {
   if (!has_words(at_time)) return;
   set_if_absent(time, "units", units_of_dates);
   if (!calendar.empty()) return;
-  const bool is_csv = table_.find("id")->type == text;  // Parquet names any other calendar
   set_if_absent(time, "calendar",
                 is_csv ? calendar_of_dates(table_, stored->name, options_) : "standard");
 }

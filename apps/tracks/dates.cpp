@@ -2,10 +2,12 @@
 
 #include <fmt/format.h>
 
+#include <blockwork/detail/appending.hpp>
 #include <blockwork/errors.hpp>
 #include <blockwork/io/calendar.hpp>
 #include <blockwork/io/units.hpp>
 #include <cmath>
+#include <nlohmann/json.hpp>
 
 #include "tracks/rows.hpp"
 
@@ -22,6 +24,39 @@ bool has_30th_of_february(const bw::TableReader& table, const std::string& colum
   });
 }
 
+using Dates = std::map<std::int64_t, std::string>;  // by snapshot
+
+// Those of the first two snapshots, of the last, and of rows that are evenly spread between.
+Dates some_dates(const bw::TableReader& table, const std::string& column) {
+  constexpr std::int64_t intervals = 31;
+  const auto snapshot = [&](auto row) { return value_at<std::int64_t>(table, "snapshot", row); };
+  const std::int64_t last = table.row_count() - 1;
+  Dates dates;
+  const auto add = [&](std::int64_t row) {
+    dates[snapshot(row)] = value_at<std::string>(table, column, row);
+  };
+  for (std::int64_t i = 0; i <= intervals; ++i) add(i * last / intervals);
+  add(std::min(first_row_above(table, "snapshot", snapshot(0)), last));
+  return dates;
+}
+
+// In seconds per snapshot. There are none if the calendar lacks one of the dates.
+std::vector<double> steps_between(const Dates& dates, const std::string& calendar) {
+  std::vector<double> steps;
+  for (auto from = dates.begin(), to = std::next(from); to != dates.end(); from = to++) {
+    const std::optional<double> start = time_of(from->second, calendar);
+    const std::optional<double> end = time_of(to->second, calendar);
+    if (!start || !end) return {};
+    steps.push_back((*end - *start) /
+                    (static_cast<double>(to->first) - static_cast<double>(from->first)));
+  }
+  return steps;
+}
+
+bool is_even(const std::vector<double>& steps) {
+  return std::ranges::count(steps, steps.front()) == std::ssize(steps);
+}
+
 }  // namespace
 
 std::optional<double> time_of(const std::string& date, const std::string& calendar) {
@@ -35,35 +70,35 @@ std::optional<double> time_of(const std::string& date, const std::string& calend
   return time[0];
 }
 
+std::string noted_calendar(const std::string& path) try {
+  const auto note = nlohmann::json::parse(bw::detail::find_earlier_output(path).note);
+  const std::string calendar = note.at("calendar");
+  return calendar.empty() ? "standard" : calendar;
+} catch (const bw::BadInput&) {  // it has been edited, or renamed
+  return "";
+} catch (const nlohmann::json::exception&) {
+  return "";
+}
+
 std::string calendar_of_dates(const bw::TableReader& table, const std::string& column,
                               const Options& options) {
   if (table.row_count() == 0) return "standard";
   if (has_30th_of_february(table, column)) return "360_day";
-  const auto snapshot = [&](auto row) { return value_at<std::int64_t>(table, "snapshot", row); };
-  const std::int64_t last = table.row_count() - 1;
-  const std::int64_t second = first_row_above(table, "snapshot", snapshot(0));
-  if (second > last) return "standard";
-  const auto is_even_in = [&](const char* calendar) {
-    constexpr double month_seconds = 28 * 86'400;  // monthly dates are even only in 360_day
-    const auto time = [&](std::int64_t row) {
-      return time_of(value_at<std::string>(table, column, row), calendar).value_or(NAN);
-    };
-    const auto step_to = [&](std::int64_t row) {
-      return (time(row) - time(0)) / static_cast<double>(snapshot(row) - snapshot(0));
-    };
-    const double step = step_to(second);
-    return step < month_seconds && step == step_to(last);
-  };
-  if (is_even_in("standard")) return "standard";
+  const Dates dates = some_dates(table, column);
+  const std::vector<double> standard = steps_between(dates, "standard");
+  if (standard.size() > 1 && is_even(standard)) return "standard";
+  const char* likeliest = nullptr;
   for (const char* calendar : {"noleap", "360_day", "all_leap", "julian"}) {
-    if (!is_even_in(calendar)) continue;
-    throw bw::BadInput(fmt::format(
-        "{} names no calendar, and its dates are not evenly spaced in the standard one: give {}, "
-        "or {} if days are missing",
-        table.path(), options.spelled("calendar", calendar),
-        options.spelled("calendar", "standard")));
+    const std::vector<double> steps = steps_between(dates, calendar);
+    if (steps.empty() || steps == standard) continue;
+    if (likeliest == nullptr || is_even(steps)) likeliest = calendar;
+    if (is_even(steps)) break;
   }
-  return "standard";
+  if (likeliest == nullptr) return "standard";
+  throw bw::BadInput(fmt::format(
+      "{} names no calendar, and the time between its dates depends on that: give {}, or {}",
+      table.path(), options.spelled("calendar", likeliest),
+      options.spelled("calendar", "standard")));
 }
 
 std::optional<double> seconds_per_unit(const std::string& units, const std::string& calendar) {

@@ -21,4 +21,7 @@ std::string calendar_of_dates(const bw::TableReader& table, const std::string& c
 // The length of one unit of a time coordinate. Nothing if its steps are not durations.
 std::optional<double> seconds_per_unit(const std::string& units, const std::string& calendar);
 
+// That in the note which a census has left with a CSV (docs/spec/append-note.md), or else "".
+std::string noted_calendar(const std::string& path);
+
 }  // namespace tracks

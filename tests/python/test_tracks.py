@@ -57,8 +57,9 @@ def check(path, obs, each, exact=True):
     return found
 
 
-def census(folder, ocean, formats, *options, time=None):
+def census(folder, ocean, formats, *options, time=None, step=1):
     with netCDF4.Dataset(ocean.write(folder / "ocean.nc"), "a") as file:
+        file["time"][:] = np.round(step * file["time"][:])
         if time is not None:
             file["time"].delncattr("units")
             file["time"].setncatts(time)
@@ -118,14 +119,20 @@ def test_bridges_across_many_windows(jobs):
     check(run(jobs, "eddies.nc --links links.nc", "--processes 1 --memory 100M"), obs, each)
 
 
-@pytest.mark.parametrize("calendar, option", [("360_day", ""), ("noleap", "--calendar noleap"), ("standard", "")])
-def test_calendars(jobs, calendar, option):
-    census(jobs.folder, swirls(SHAPE), FORMATS[:3], time=dict(units="days since 2004-02-24 12:00", calendar=calendar))
+@pytest.mark.parametrize("calendar, step, asks_for", [
+    ("360_day", 1, None), ("noleap", 1, "noleap"), ("standard", 1, None), ("noleap", 30.4, "noleap"),
+    ("360_day", 30, "360_day"), ("standard", 30.4, "standard")])
+def test_calendars(jobs, calendar, step, asks_for):
+    census(jobs.folder, swirls(SHAPE), FORMATS[:3], time=dict(units="days since 2004-02-24 12:00", calendar=calendar),
+           step=step)
+    truth = expected(jobs.folder / "eddies.nc")
     for ending in FORMATS[:3]:
-        check(run(jobs, f"eddies.{ending}", option * (ending == "csv")), *expected(jobs.folder / "eddies.nc"), False)
-    if option:
-        refuses(jobs, f"give {option}", "eddies.csv")
-        refuses(jobs, "leave out --calendar julian", "eddies.nc --calendar julian")
+        assert check(run(jobs, f"eddies.{ending}"), *truth, False).time.calendar in (calendar, "proleptic_gregorian")
+        refuses(jobs, "leave out --calendar julian", f"eddies.{ending} --calendar julian")
+    (jobs.folder / "copy.csv").write_bytes((jobs.folder / "eddies.csv").read_bytes())
+    if asks_for:
+        refuses(jobs, f"--calendar {asks_for}", "copy.csv")
+    check(run(jobs, "copy.csv", f"--calendar {asks_for}" if asks_for else ""), *truth, False)
 
 
 def test_a_plane_without_dates(jobs):
