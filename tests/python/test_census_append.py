@@ -256,6 +256,42 @@ def test_a_resume_after_publishing_adds_nothing(jobs):
     record.assert_reaches(9)
 
 
+@pytest.mark.parametrize("table", ["csv", "parquet"])
+def test_a_resume_of_the_first_job_keeps_what_was_appended(jobs, table):
+    record = Record(jobs, table)
+    first = record.start(0, 5, "")
+    first.outcome()
+    record.run(4, 9)
+    again = jobs.resume(first)
+    assert again.wait() == 2 and "has extended it to 9 snapshots" in again.stderr, again.stderr
+    record.assert_reaches(9)
+
+
+def test_a_machine_of_the_first_job_that_returns_keeps_what_was_appended(jobs, start_node):
+    record = Record(jobs)
+    program = [BLOCKWORK, *words(*record.words(0, 5))]
+    assert [node.wait() for node in [start_node(name, program, machines=2) for name in "ab"]] == [0, 0]
+    record.run(4, 9)
+    for name in "ab":
+        assert start_node(name, program, machines=2).wait() == 2
+    record.assert_reaches(9)
+
+
+def test_the_labels_and_links_of_another_catalog_are_not_extended(jobs):
+    record = Record(jobs)
+    record.run(0, 5, "")
+    other = swirls((5, 2, 30, 40), seed=1).write(jobs.folder / "other.nc")
+    jobs.start("census", other, "-o other.csv --links links.csv --labels labels.zarr --processes 2").outcome()
+    record.assert_refuses("another catalog, which is 'other.csv'", 4, 9)
+
+
+def test_a_link_that_fails_does_not_bring_the_earlier_output_back(jobs):
+    record = Record(jobs, field="nc")
+    record.run(0, 5, faults="")
+    record.run(4, 9, faults="DRAFT_NO_EXCHANGE=1 DRAFT_FAILED_LINK=1")
+    record.assert_reaches(9)
+
+
 def test_on_separate_machines_of_which_one_comes_after_the_publishing(jobs, start_node):
     record = Record(jobs, "parquet")
     record.run(0, 5)

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <filesystem>
+
 #include "census/append/joining.hpp"
 
 namespace census {
@@ -42,6 +44,47 @@ void check_same_columns(const bw::TableReader& earlier, const bw::Output& output
                    "it has other columns; run on the whole record without --append");
 }
 
+// It stays the same if they are moved together. Between a folder and a bucket it is only the name.
+std::string way_to_catalog(const std::string& from, const std::string& catalog) {
+  namespace fs = std::filesystem;
+  if (from == catalog) return "";
+  const auto is_url = [](const std::string& path) { return path.find("://") != std::string::npos; };
+  const auto folder_of = [&](const std::string& path) {
+    return is_url(path) ? fs::path(path).parent_path()
+                        : fs::weakly_canonical(fs::absolute(path).parent_path());
+  };
+  const auto trimmed = [](const std::string& path) {
+    return path.substr(0, path.find_last_not_of('/') + 1);
+  };
+  fs::path way = fs::path(trimmed(catalog)).filename();
+  if (is_url(from) == is_url(catalog))
+    way = folder_of(trimmed(catalog)).lexically_relative(folder_of(trimmed(from))) / way;
+  std::string text;  // JSON cannot hold every name
+  for (const unsigned char letter : way.lexically_normal().string())
+    text +=
+        letter < 0x80 ? std::string(1, static_cast<char>(letter)) : fmt::format("%{:X}", letter);
+  return text;
+}
+
+// A resume, or a machine that comes late, writes a job's output again if another has taken its
+// name. The files of the snapshots that were appended may be gone by then.
+void check_not_extended(const std::string& path, const Note& ours) {
+  Note found;
+  try {
+    found = Note::parse(bw::detail::find_earlier_output(path).note, path);
+  } catch (const bw::BadInput&) {
+    return;
+  }
+  if (!found.before || found.first_time != ours.first_time ||
+      found.now.snapshots <= ours.now.snapshots) {
+    return;
+  }
+  throw bw::BadInput(fmt::format(
+      "cannot write {}: --append has extended it to {} snapshots, and this job has only {}; to "
+      "replace it, remove it first",
+      path, found.now.snapshots, ours.now.snapshots));
+}
+
 }  // namespace
 
 Appender::Appender(bool appends, std::vector<OutputPaths> paths, const Criteria& criteria,
@@ -53,12 +96,12 @@ Appender::Appender(bool appends, std::vector<OutputPaths> paths, const Criteria&
   for (const OutputPaths& own : paths_) {
     settings_.push_back(settings_of(criteria, settings_.size(), options, own));
     for (const auto& path : {std::optional(own.catalog), own.labels, own.links}) {
-      if (path && appends) find(*path, settings_.back());
+      if (path && appends) find(*path, own.catalog, settings_.back());
     }
   }
 }
 
-void Appender::find(const std::string& path, const Settings& settings) {
+void Appender::find(const std::string& path, const std::string& catalog, const Settings& settings) {
   const auto [stamp, text] = bw::detail::find_earlier_output(path);
   earlier_[path].stamp = stamp;
   if (stamp.empty()) return;
@@ -70,6 +113,12 @@ void Appender::find(const std::string& path, const Settings& settings) {
                                        theirs.empty() ? "" : " with" + theirs,
                                        theirs.empty() || ours.empty() ? "" : " and",
                                        ours.empty() ? "" : " without" + ours));
+  }
+  if (!note.catalog.empty() && note.catalog != way_to_catalog(path, catalog)) {
+    refuse_to_append(path,
+                     fmt::format("it was written with another catalog, which is '{}' from its "
+                                 "folder; give the outputs of one census",
+                                 note.catalog));
   }
   if (behind_path_.empty() || note.now.snapshots < behind_.now.snapshots) {
     behind_path_ = path;
@@ -184,6 +233,8 @@ void Appender::prepare(Outputs& outputs, std::size_t cutoff, const Input& input)
   }
   note.tracks = outputs.sequel.digest_of_tracks();
   const auto succession = [&](const std::string& path, std::int64_t kept) {
+    note.catalog = way_to_catalog(path, paths.catalog);
+    if (!appends_ && bw::detail::may_have_been_published()) check_not_extended(path, note);
     return bw::detail::Succession{
         note.text(), appends_ ? std::optional(earlier_.at(path).stamp) : std::nullopt, kept};
   };

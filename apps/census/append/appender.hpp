@@ -30,7 +30,7 @@ class Appender {
     std::optional<Note> note;  // unless there is no such output
   };
 
-  void find(const std::string& path, const Settings& settings);
+  void find(const std::string& path, const std::string& catalog, const Settings& settings);
   std::optional<Extent> base_of_repeated_job(const Axes& axes) const;
   void check_outputs_agree() const;
   Note note_for(std::size_t cutoff, const Input& input) const;

@@ -36,6 +36,7 @@ std::string Note::text() const {
   nlohmann::json all = *this;
   all["format"] = note_format;
   if (before) all.update({{"before", *before}, {"tracks", tracks}});
+  if (!catalog.empty()) all["catalog"] = catalog;
   std::string text;
   for (const char letter : all.dump(-1, ' ', true, nlohmann::json::error_handler_t::replace))
     letter == ' ' ? text += "\\u0020" : text += letter;
@@ -47,6 +48,7 @@ Note Note::parse(const std::string& text, const std::string& path) try {
   if (all.at("format") != note_format) refuse_to_append(path, "a later release wrote it; use that");
   Note note = all.get<Note>();
   if (all.contains("before")) note.before = all.at("before").get<Extent>();
+  note.catalog = all.value("catalog", "");
   if (is_sound(note.now) && is_sound(note.before.value_or(Extent()))) return note;
   refuse_to_append(path, "its note for --append is damaged; run without that on the whole record");
 } catch (const nlohmann::json::exception&) {

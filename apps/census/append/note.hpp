@@ -37,6 +37,7 @@ struct Note {
   // Only if --append wrote it: what it went on from, and a digest of the tracks that it continued.
   std::optional<Extent> before{};
   std::string tracks{};
+  std::string catalog{};  // only of labels and links: the way from their folder to it
 
   std::string text() const;
   static Note parse(const std::string& text, const std::string& path);  // throws bw::BadInput
