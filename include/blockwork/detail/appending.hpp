@@ -31,6 +31,9 @@ struct Succession {
 // For a table or a field, once it has been declared, and before it is given to the job.
 void set_succession(Output& output, Succession succession);
 
+// That output, which may be a TailFile too, records this value in place of the job's.
+void record_own_setting(Output& output, const std::string& name, const std::string& value);
+
 // Whether another launch or machine may have published the job that this process is about to run.
 bool may_have_been_published();
 

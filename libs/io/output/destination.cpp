@@ -59,6 +59,7 @@ std::size_t Destination::writing_threads() const {
 
 void Destination::check_for(const Provenance& provenance) {
   provenance_ = provenance;
+  for (const auto& [name, value] : own_settings_) provenance_.settings[name] = value;
   const std::string objection = objection_to_replacing(*this, Scrutiny::at_the_start);
   if (!objection.empty()) throw BadInput(fmt::format("cannot write {}: {}", path_, objection));
 }

@@ -38,6 +38,9 @@ class Destination {
   void prepare(const OutputContext& context);  // fences the dropped jobs, or throws JobFailed
   void set_run(RunId run) { context_.run = run; }
   const Provenance& provenance() const { return provenance_; }
+  void record_own_setting(const std::string& name, const std::string& value) {
+    own_settings_[name] = value;
+  }
   const OutputContext& context() const { return context_; }
 
   const detail::Succession& succession() const { return succession_; }
@@ -66,6 +69,7 @@ class Destination {
   std::string author_;
   Format format_;
   Provenance provenance_;
+  std::map<std::string, std::string> own_settings_;  // which replace the job's
   OutputContext context_;
   detail::Succession succession_;
   std::unique_ptr<StagingArea> area_;

@@ -47,6 +47,10 @@ class StagedOutput : public Interface, public detail::Sealed, public Successor {
     destination_.set_succession(std::move(succession));
   }
 
+  void record_own_setting(const std::string& name, const std::string& value) final {
+    destination_.record_own_setting(name, value);
+  }
+
   void prepare(const OutputContext& context) final {
     destination_.prepare(context);
     destination_.area().enter();

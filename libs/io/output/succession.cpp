@@ -85,6 +85,10 @@ detail::EarlierOutput detail::find_earlier_output(const std::string& path) {
   return {occupant->edition(), io::note_of(destination, *occupant)};
 }
 
+void detail::record_own_setting(Output& output, const std::string& name, const std::string& value) {
+  dynamic_cast<io::Successor&>(output).record_own_setting(name, value);
+}
+
 void detail::set_succession(Output& output, Succession succession) {
   dynamic_cast<io::Successor&>(output).set_succession(std::move(succession));
 }

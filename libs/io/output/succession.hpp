@@ -13,6 +13,7 @@ inline constexpr const char* note_attribute = "blockwork_append";
 class Successor {
  public:
   virtual void set_succession(detail::Succession succession) = 0;
+  virtual void record_own_setting(const std::string& name, const std::string& value) = 0;
 
  protected:
   ~Successor() = default;
