@@ -33,8 +33,16 @@ struct Finder {
       if (part.rows() != u.rows() || part.columns() != v.columns()) refuse_cells(part);
       part.check_lengths();
     }
-    if (is_on_faces(parts[0])) refuse_cells(parts[0]);
+    if (stagger != Stagger::none && (name == u.name() || name == v.name())) refuse_cells(parts[0]);
     check_lies_on_cells(cells, parts[0], dataset);
+    // Unless the cells have coordinates, those of u's faces stand for them.
+    const Stagger of_coordinates = named || cells.is_1d() ? Stagger::none : stagger;
+    if (!options.measure_by_index && !is_at_centres(parts[0], of_coordinates)) {
+      parts[0].refuse(fmt::format(
+          "{} is not on the cells of the velocities, or does not say so; interpolate it to them, "
+          "or give --measure-by-index to take each value for the cell that has its indices",
+          parts[0].describe()));
+    }
     Series series = join_files(parts, {options.ignore_dates});
     return on_levels(on_snapshots(series, parts), parts[0]);
   }
@@ -45,26 +53,24 @@ struct Finder {
                     part.describe(), u.rows(), v.columns()));
   }
 
-  // Whether it lies where u does and v does not, or the other way round.
-  bool is_on_faces(const FileVariable& part) const {
-    if (stagger == Stagger::none) return false;
-    if (part.name() == u.name() || part.name() == v.name()) return true;
+  // Whether its coordinates or its dimensions show that it lies on neither faces nor corners.
+  bool is_at_centres(const FileVariable& part, Stagger of_coordinates) const {
+    if (const std::optional<CoordinatePair> own = comparable_coordinates(cells, part, dataset)) {
+      // NEMO's mesh_mask.nc has one nav_lon beside variables of four kinds of point.
+      if (stagger == Stagger::none || own->is_1d() ||
+          std::ranges::count(part.named_coordinates(), own->x.name()) > 0) {
+        return are_centres_of(cells, of_coordinates, *own);
+      }
+    }
     const auto plane_of = [](const FileVariable& one) {
       return std::array{one.dimension(-2), one.dimension(-1)};
     };
-    // NEMO has a file for each kind of point.
-    const bool is_beside_one = (part.file == u.file) != (part.file == v.file);
-    if (plane_of(u) != plane_of(v)) {
-      const std::array of_cells{cells.y.dimension(cells.is_1d() ? -1 : -2), cells.x.dimension(-1)};
-      return plane_of(part) == plane_of(u) || plane_of(part) == plane_of(v) ||
-             (is_beside_one && plane_of(part) != of_cells);
-    }
-    const auto x_of = [&](const FileVariable& one) -> const VariableInfo* {
-      const std::optional<CoordinatePair> own = own_coordinates(one, dataset);
-      return own ? own->x.file->find(own->x.name()) : nullptr;
-    };
-    if (x_of(u) != x_of(v)) return x_of(part) == x_of(u) || x_of(part) == x_of(v);
-    return is_beside_one;
+    if (stagger == Stagger::none) return plane_of(part) == plane_of(u);
+    if (plane_of(part) == plane_of(u) || plane_of(part) == plane_of(v)) return false;
+    const std::array of_cells{cells.y.dimension(cells.is_1d() ? -1 : -2), cells.x.dimension(-1)};
+    return plane_of(u) != plane_of(v) &&
+           (plane_of(part) == of_cells ||
+            plane_of(part) == std::array{u.dimension(-2), v.dimension(-1)});
   }
 
   // A variable without times serves for all snapshots, or for those of its own file.
@@ -72,6 +78,12 @@ struct Finder {
     const std::size_t count = series.times().size();
     const std::size_t snapshots = velocity.times().size();
     if (count == snapshots) {
+      if (count > parts.size() && series.dates().empty() && !options.ignore_dates &&
+          !velocity.dates().empty() && parts[0].dimension(0) != u.dimension(0)) {
+        parts[0].refuse(fmt::format(
+            "the axis '{}' of '{}' has no dates; if it counts the snapshots, give --ignore-dates",
+            parts[0].dimension(0), parts[0].name()));
+      }
       series.check_same_dates(velocity);
       return series.values();
     }

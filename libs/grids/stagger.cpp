@@ -149,7 +149,8 @@ bool lies_off_axes(const Coordinates2D& maps, const Coordinates2D& axes) {
   return 100 * off > measured;
 }
 
-// The variable's own coordinates, if they are of the same kind as those of the cells.
+}  // namespace
+
 std::optional<CoordinatePair> comparable_coordinates(const CoordinatePair& cells,
                                                      const FileVariable& variable,
                                                      const Dataset& dataset) {
@@ -160,7 +161,26 @@ std::optional<CoordinatePair> comparable_coordinates(const CoordinatePair& cells
   return is_alike ? own : std::nullopt;
 }
 
-}  // namespace
+bool are_centres_of(const CoordinatePair& cells, Stagger stagger, const CoordinatePair& others) {
+  const Coordinates2D points = cells.points();
+  const Coordinates2D other_points = others.points();
+  const std::int64_t columns = std::min(points.columns, other_points.columns);
+  const auto stagger_along = [&](std::int64_t stride) {
+    const auto add_shifts = [&](Box rows, std::vector<double>& shifts) {
+      rows.upper = {std::min(rows.upper[0], other_points.rows), columns};
+      if (rows.cells() <= 0) return;
+      const std::vector<Position> p = points.positions(rows);
+      const std::vector<Position> q = other_points.positions(rows);
+      for (std::int64_t at = 0; at + columns < std::ssize(p); ++at) {
+        const double shift = steps_between(p[at], q[at], p[at + stride]);
+        if ((at + 1) % columns != 0 && std::isfinite(shift)) shifts.push_back(shift);
+      }
+    };
+    const auto is_like = [](double a, double b) { return from_median(a) == from_median(b); };
+    return from_median(median_shift(points, add_shifts, is_like).value_or(0));
+  };
+  return stagger_along(1) == stagger && stagger_along(columns) == Stagger::none;
+}
 
 std::optional<KnownGrid> find_known_grid(const Dataset& dataset) {
   struct Names {

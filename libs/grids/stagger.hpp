@@ -33,6 +33,15 @@ void check_mask_region(const CoordinatePair& cells, const FileVariable& mask,
 void check_lies_on_cells(const CoordinatePair& cells, const FileVariable& variable,
                          const Dataset& dataset);
 
+// The variable's own coordinates, if they are of the same kind as those of the cells.
+std::optional<CoordinatePair> comparable_coordinates(const CoordinatePair& cells,
+                                                     const FileVariable& variable,
+                                                     const Dataset& dataset);
+
+// Whether `others` lie within a quarter of a step of the cells' centres. With a stagger, `cells`
+// are the coordinates of u's faces.
+bool are_centres_of(const CoordinatePair& cells, Stagger stagger, const CoordinatePair& others);
+
 // For a C-grid or a height without a known pair, whose cells would get the `chosen` coordinates:
 // its 1-D axes, or u's faces. Throws BadInput if other maps may be the cells' own, under a new
 // name.

@@ -8,7 +8,7 @@ import numpy as np
 import pytest
 from harness import ROOT, blockwork, words
 from oceans import Ocean, census, read_rows, swirls
-from test_census_grids import SmallRing, noise, write
+from test_census_grids import SmallRing, grid_fields, noise, write
 from test_north_fold import small, waves
 
 AXES = "time", "depth", "y", "x"
@@ -110,6 +110,38 @@ def test_across_the_north_fold(jobs, kind):
     assert checked(jobs, files, "--sigma 0.01 --smooth 1 --measure temp --links links.csv", "--blocks 2,1,2,5")
 
 
+def place(path, name, grid, east, north, is_named=True):
+    """Gives a variable maps that lie so many cells from the centres."""
+    points = grid.at(*np.meshgrid(np.arange(grid.columns) + east, np.arange(grid.rows) + north))
+    with netCDF4.Dataset(path, "a") as file:
+        maps = [f"{word}{len(file.variables)}" for word in ("lon", "lat")]
+        grid_fields.put_coordinates(file, maps, ["y", "x"], points)
+        file[name].coordinates = " ".join(maps * is_named)
+    return path
+
+
+def assert_needs_the_word(jobs, files, name):
+    done = blockwork("census", *files, "-o c.csv --measure", name, cwd=jobs.folder)
+    assert done.returncode == 2 and "give --measure-by-index" in done.stderr, done.stderr
+
+
+def test_the_tracers_of_a_b_grid_and_the_corners_of_a_c_grid_need_the_word(jobs):
+    files = write(jobs, SmallRing(2), "pop", noise)
+    place(add(files[0], "temp"), "temp", SmallRing(2), -0.5, -0.5)
+    assert_needs_the_word(jobs, files, "temp")
+    assert check(census(jobs, *files, "--measure temp --measure-by-index"), *files, "--measure temp")
+    files = write(jobs, SmallRing(2), "mom6", noise)
+    assert_needs_the_word(jobs, [add(files[0], "coriolis", ("y_v", "x_u"))], "coriolis")
+
+
+def test_an_axis_as_long_as_the_record_is_not_taken_for_time(tmp_path):
+    path = swirls((5, 1, 20, 30)).write(tmp_path / "ocean.nc")
+    with netCDF4.Dataset(path, "a") as file:
+        file.createDimension("category", 5)
+    done = blockwork("census", add(path, "ice", ("category", "y", "x")), "-o c.csv --measure ice", cwd=tmp_path)
+    assert done.returncode == 2 and "category" in done.stderr, done.stderr
+
+
 def test_nemo_has_its_cells_in_a_third_file(jobs):
     files = write(jobs, SmallRing(2), "nemo", noise)
     with netCDF4.Dataset(files[0]) as like, netCDF4.Dataset(jobs.folder / "case_T.nc", "w") as file:
@@ -118,7 +150,13 @@ def test_nemo_has_its_cells_in_a_third_file(jobs):
         for name in "time", "depth":
             file.createVariable(name, "f8", name).units = like[name].units
             file[name][:] = like[name][:]
-    assert checked(jobs, [*files, add(jobs.folder / "case_T.nc", "temp")], "--measure temp")
+    tracers = add(jobs.folder / "case_T.nc", "temp")
+    assert_needs_the_word(jobs, [*files, tracers], "temp")
+    place(tracers, "temp", SmallRing(2), 0, 0, is_named=False)  # as is so for umask in mesh_mask.nc
+    assert_needs_the_word(jobs, [*files, tracers], "temp")
+    for shift in (0.5, 0), (0, 0.5), (0.5, 0.5):
+        assert_needs_the_word(jobs, [*files, place(tracers, "temp", SmallRing(2), *shift)], "temp")
+    assert checked(jobs, [*files, place(tracers, "temp", SmallRing(2), 0, 0)], "--measure temp")
     add(files[0], "stress")
     for name in "uo", "stress":
         done = blockwork("census", *files, "-o c.csv --measure", name, cwd=jobs.folder)
@@ -163,7 +201,7 @@ def test_each_value_gives_the_outputs_of_its_own_run(jobs, option, values):
 
     def outputs(stem):
         with netCDF4.Dataset(jobs.folder / f"{stem}.nc") as labels:
-            return [labels["eddy"][:].tobytes(),
+            return [(labels["eddy"][:].tobytes(), labels.blockwork_settings),
                     *((jobs.folder / f"{stem}{end}").read_bytes() for end in (".csv", ".links.csv"))]
 
     run(f"all{{{option}}}", ",".join(values))

@@ -56,6 +56,11 @@ struct ModelOptions {
   // land is missing or masked (journal/reading-what-a-file-says.md).
   bool land_is_marked = false;
 
+  // Takes each value of a measured variable for the cell that has its indices. It is off because a
+  // variable on faces or corners would be half a cell out of place. Turn it on for one that lies on
+  // the cells without saying so, or if that is near enough (journal/reviews/eddy-atlas.md).
+  bool measure_by_index = false;
+
   // For whoever opens the Dataset: see OutsideValidRange. It is not a gain in speed, and is off
   // because CF says that such values are missing. Turn it on if a file's range is wrong
   // (journal/what-is-missing.md).

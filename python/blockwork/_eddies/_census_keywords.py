@@ -15,7 +15,7 @@ from .._writing import _outputs
 
 OUTPUTS = "output", "labels", "links", "map"
 
-_FLAGS = "append", "zero-is-land", "land-is-marked", "ignore-dates", "ignore-valid-range"
+_FLAGS = "append", "zero-is-land", "land-is-marked", "ignore-dates", "ignore-valid-range", "measure-by-index"
 _CHOICES = {"stagger": "none|after|before", "components": "grid|east|falling-rows|falling-columns",
             "leading": "time|depth"}
 
