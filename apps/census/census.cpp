@@ -333,11 +333,11 @@ std::vector<std::string> Census::option_names() {
   return names;
 }
 
-int main(const bw::RunOptions& options) {
+int main(bw::RunOptions options) {
   Request request;
   request.parse(options.arguments, /*needs_output=*/true);
-  const bw::detail::SecondPlan second([&] { run(request, options, Headers::all); });
-  run(request, options, Headers::few);
+  const bw::detail::SecondPlan second([&request, options] { run(request, options, Headers::all); });
+  run(request, std::move(options), Headers::few);
   return 0;
 }
 

@@ -9,7 +9,7 @@
 namespace census {
 
 // `blockwork census`. Its own options are in `options.arguments`. Throws bw::BadInput.
-int main(const bw::RunOptions& options);
+int main(bw::RunOptions options);
 
 // `blockwork synth`, given the words after it. Throws bw::BadInput.
 int synth_main(const std::vector<std::string>& words);

@@ -15,7 +15,7 @@ namespace {
 
 }  // namespace
 
-int main(const bw::RunOptions&) { refuse(); }
+int main(bw::RunOptions) { refuse(); }
 std::unique_ptr<Census> Census::declare(const Call&, const bw::RunOptions&) { refuse(); }
 std::vector<std::string> Census::option_names() { refuse(); }
 int synth_main(const std::vector<std::string>&) { refuse(); }

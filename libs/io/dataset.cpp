@@ -64,7 +64,7 @@ Variable DataFile::variable(const std::string& name) const {
   }
   auto array = std::make_shared<const io::StoredArray>(index_, info - variables().data());
   check_lengths_of_axes(*this, *info);
-  io::ChunkReader::offer(array);
+  if (array->supplier() == nullptr) io::ChunkReader::offer(array);
   const Coords shape = array->shape();
   Coords origin = shape;
   Coords axes = shape;

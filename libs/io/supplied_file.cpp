@@ -103,9 +103,7 @@ DataFile supplied_file(std::string name, Attributes attributes,
 
 const Supplier* supplier_of(const std::shared_ptr<const FileIndex>& file, std::size_t variable) {
   const auto* const suppliers = std::get_deleter<Suppliers>(file);
-  if (suppliers == nullptr || std::holds_alternative<InMemory>(file->storage[variable].chunks))
-    return nullptr;
-  return &suppliers->of_variables[variable];
+  return suppliers == nullptr ? nullptr : &suppliers->of_variables[variable];
 }
 
 bool is_supplied(const VariableLayout& variable) {

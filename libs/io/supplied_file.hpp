@@ -41,7 +41,7 @@ struct SuppliedVariable {
 DataFile supplied_file(std::string name, Attributes attributes,
                        std::vector<SuppliedVariable> variables);
 
-// Null unless the file is a supplied one, and the variable did not come with its header.
+// Null unless the file is a supplied one.
 const Supplier* supplier_of(const std::shared_ptr<const FileIndex>& file, std::size_t variable);
 
 // A variable's segments are either all supplied, or none is.

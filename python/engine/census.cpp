@@ -5,12 +5,13 @@
 #include <nanobind/stl/variant.h>
 #include <nanobind/stl/vector.h>
 
+#include <blockwork/detail/script.hpp>
 #include <blockwork/detail/second_plan.hpp>
+#include <blockwork/io/table_reader.hpp>
 
 #include "attributes.hpp"
 #include "census/embedded.hpp"
 #include "fields.hpp"
-#include "launcher/printing.hpp"
 
 namespace engine {
 namespace {
@@ -129,7 +130,7 @@ void bind_census(nb::module_& module) {
              return notes;
            })
       .def("catalogs", catalogs_of);
-  module.def("outcome_as_json", bw::outcome_as_json);
+  module.def("outcome_as_json", bw::detail::outcome_as_json);
   module.def("with_second_plan", [](Callback first, Callback second) {
     const bw::detail::SecondPlan plan([&] {
       const nb::gil_scoped_acquire gil;

@@ -65,6 +65,16 @@ def test_under_blockwork_node_the_machines_run_one_census(jobs, script, tmp_path
     assert any("eddies" in outcome for outcome in outcomes) and not list(tmp_path.glob("*.csv"))
 
 
+def test_they_may_share_a_dataset_in_memory(jobs, script, tmp_path):
+    assert blockwork("synth 4,1,128,256 -o", ocean := tmp_path / "ocean.nc").returncode == 0
+    nodes = start_nodes(jobs, tmp_path, "ab", script(f"""
+        import xarray as xr, blockwork as bw
+        print(bw.census(xr.load_dataset("{ocean}"), processes=1).id.sum())
+    """))
+    assert [node.wait() for node in nodes] == [0, 0], nodes[0].stderr
+    assert int(nodes[0].stdout + nodes[1].stdout) == bw.census(ocean, processes=1).id.sum() > 0
+
+
 def test_a_node_refuses_a_job_after_a_census(jobs, script, tmp_path):
     (node,) = start_nodes(jobs, tmp_path, "a", script(CENSUS), "again")
     assert node.wait() == 2 and "runs one job" in node.stderr

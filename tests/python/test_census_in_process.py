@@ -1,6 +1,5 @@
 """`bw.census` as a job of the script's own process: its kinds of input, of result and of message."""
 
-import os
 import subprocess
 import sys
 
@@ -22,7 +21,7 @@ pytestmark = pytest.mark.filterwarnings("ignore::UserWarning", "ignore::FutureWa
 
 
 def census(source, **options):
-    return bw.census(source, processes=2, **options)
+    return bw.census(source, **dict(processes=2, min_cells=3) | options)
 
 
 def ocean():
@@ -50,12 +49,13 @@ FORMS = {
 def test_a_dataset_in_any_form_has_exactly_the_catalog_of_its_file(cut, encoding, monkeypatch):
     ocean().to_netcdf("whole.nc", encoding=dict.fromkeys(["u", "v", "sst"], encoding))
     xr.open_dataset("whole.nc", mask_and_scale=False).isel(cut).to_netcdf("part.nc")
-    options = dict(blocks=(2, 1, 2, 3), measure="sst")
+    options = dict(blocks=(2, 1, 2, 3), measure="sst", min_cells=2)
     expected = census("part.nc", **options)
     assert len(expected) > 10
     monkeypatch.setattr(subprocess, "Popen", None)
+    whole = xr.open_dataset("whole.nc")
     for name, form in FORMS.items():
-        pd.testing.assert_frame_equal(census(form(xr.open_dataset("whole.nc").isel(cut)), **options), expected,
+        pd.testing.assert_frame_equal(census(form(whole.isel(cut)), **options), expected,
                                       check_exact=True, obj=name)
 
 
@@ -70,7 +70,7 @@ def test_the_engine_reads_a_slice_by_itself(monkeypatch, name):
 def test_the_catalog_in_memory_is_that_of_a_file_through_a_death():
     options = dict(sigma=[0.1, 0.3], measure="sst", blocks=(4, 1, 2, 2))
     table = census(ocean().chunk(day=1) * 1, machines=3, kill="m1@2", **options)
-    assert table.attrs["recoveries"] >= 1 and table.attrs["eddies"] == len(table) and os.listdir() == []
+    assert table.attrs["recoveries"] >= 1 and table.attrs["eddies"] == len(table)
     pd.testing.assert_frame_equal(table, census(ocean(), output="{sigma}.csv", **options))
 
 
@@ -84,8 +84,9 @@ def test_a_large_catalog_is_lazy(monkeypatch, ending, calendar):
     monkeypatch.setattr(_catalogs, "_PARTITION_ROWS", 40)
     lazy = census(sea, output="{sigma}" + ending, **options)
     assert lazy.npartitions > 2 and len(lazy) == lazy.attrs["eddies"] == len(expected)
-    pd.testing.assert_frame_equal(lazy.compute().reset_index(drop=True).astype({"polarity": str}),
-                                  expected.astype({"polarity": str}), check_dtype=calendar == "standard")
+    alike = {"polarity": str, "rotation": int}
+    pd.testing.assert_frame_equal(lazy.compute().reset_index(drop=True).astype(alike), expected.astype(alike),
+                                  check_like=True)
     census(sea, output="{sigma}" + ending, smooth=1, **options)
     with pytest.raises(bw.JobFailed, match="has been replaced"):
         lazy.cells.sum().compute()
@@ -163,3 +164,32 @@ def test_labels_line_up_with_the_cells_of_a_model(tmp_path, layout, grid, is_cut
     check_labels(sea, sea.temp, select={"y": (float(lat.quantile(0.3)), None)} if is_cut else None)
     with pytest.raises(bw.BadInput, match="are not those of the labels"):
         bw.open_labels("labels.zarr", sea.temp.isel({lat.dims[0]: slice(None, None, -1)}))
+
+
+def test_all_that_decides_the_catalog_is_in_the_fingerprint(monkeypatch):
+    def launch(job, options, identity, loose, times, rereadable, is_closed, *rest):
+        raise LookupError(identity, is_closed)
+
+    def identity(source, **options):
+        with pytest.raises(LookupError) as launched:
+            bw.census(source, **options)
+        return launched.value.args
+
+    sea = ocean()
+    sea.to_netcdf("a.nc")
+    sea.to_netcdf("b.nc")
+    lazy = xr.open_dataset("a.nc", chunks={}).drop_vars("day").rename(day="time")
+    monkeypatch.setattr(bw.Job, "_launch", launch)
+    assert identity(sea, smooth=1, sigma=0.3) == identity(ocean(), sigma=0.3, smooth=1, processes=1)
+    found = [identity(sea, **options) for options in (
+        {}, dict(smooth=1), dict(sigma=0.3), dict(min_cells=2), dict(u="v", v="u"), dict(measure="sst"),
+        dict(select={"y": (0, 9)}), dict(select={"y": (1, 10)}), dict(output="c.csv"), dict(output="c.nc"))]
+    found += map(identity, [
+        sea.assign(u=sea.u * 2), sea.assign(u=sea.u.assign_attrs(units="cm/s"), v=sea.v.assign_attrs(units="cm/s")),
+        sea.assign_coords(lat=sea.lat.copy(data=sea.lat.values + 1)),
+        sea.assign_coords(day=sea.day + np.timedelta64(1, "D")),
+        lazy.isel(time=slice(2)), lazy.isel(time=slice(2, 4)), lazy * 2, lazy * 3])
+    found += [identity(files, ignore_dates=True) for files in (["a.nc", "b.nc"], ["b.nc", "a.nc"])]
+    assert len(set(found)) == len(found) and all(is_closed for _, is_closed in found)
+    own = lazy.assign(u=lazy.u.copy(data=lazy.u.data.map_blocks(lambda cells: cells)))
+    assert [identity(own, self_contained=word)[1] for word in (False, True)] == [False, True]

@@ -1,4 +1,4 @@
-"""A Dataset may not change while the census copies it."""
+"""A Dataset may not change while the census reads it."""
 
 import contextlib
 import os
@@ -9,7 +9,6 @@ import blockwork as bw
 import pytest
 import xarray as xr
 import zarr
-from blockwork._eddies import _census_copy
 from blockwork._reading._watching import Watch
 from changing_input import add_ten, currents, in_a_folder_of_its_own, out_of_sight  # noqa: F401
 from web_server import serving
@@ -24,24 +23,23 @@ def rewritten():
 
 
 @pytest.mark.parametrize("fault", [rewritten, out_of_sight])
-def test_a_dataset_is_watched_while_the_census_copies_it(monkeypatch, fault):
-    def write(self, folder, with_fields=True, plain=_census_copy.Description.write):
-        with fault() if with_fields else contextlib.nullcontext():
-            return plain(self, folder, with_fields)
+def test_a_dataset_is_watched_while_the_census_reads_it(monkeypatch, fault):
+    def launch(*arguments, plain=bw.Job._launch):
+        with fault():
+            return plain(*arguments)
 
     part = currents().isel(time=slice(7))
-    monkeypatch.setattr(_census_copy.Description, "write", write)
+    monkeypatch.setattr(bw.Job, "_launch", launch)
     with pytest.raises(bw.BadInput, match="a.zarr/[uv] changed while it was being read"):
         bw.census(part, processes=1)
 
 
 @pytest.mark.parametrize("kind", ["store", "series"])
 def test_what_lies_outside_the_slice_that_it_copies_may_grow(monkeypatch, kind):
-    def write(self, folder, with_fields=True, plain=_census_copy.Description.write):
-        if with_fields:
-            sea[["u", "v"]].drop_vars(["x", "y"]).to_zarr("a.zarr", append_dim="time")
-            os.utime("2.nc")
-        return plain(self, folder, with_fields)
+    def launch(*arguments, plain=bw.Job._launch):
+        sea[["u", "v"]].drop_vars(["x", "y"]).to_zarr("a.zarr", append_dim="time")
+        os.utime("2.nc")
+        return plain(*arguments)
 
     sea = currents().compute()
     for name in "1.nc", "2.nc":
@@ -49,31 +47,30 @@ def test_what_lies_outside_the_slice_that_it_copies_may_grow(monkeypatch, kind):
     whole = xr.open_zarr("a.zarr") if kind == "store" else xr.open_mfdataset(
         ["1.nc", "2.nc"], combine="nested", concat_dim="time")
     expected = bw.census(part := whole.isel(time=slice(7)), processes=1)
-    monkeypatch.setattr(_census_copy.Description, "write", write)
+    monkeypatch.setattr(bw.Job, "_launch", launch)
     assert len(bw.census(part, processes=1)) == len(expected) > 0
 
 
 def test_but_a_file_within_that_slice_may_not(monkeypatch):
-    def write(self, folder, with_fields=True, plain=_census_copy.Description.write):
-        if with_fields:
-            with open("2.nc", "ab") as file:
-                file.write(bytes(8))
-        return plain(self, folder, with_fields)
+    def launch(*arguments, plain=bw.Job._launch):
+        with open("2.nc", "ab") as file:
+            file.write(bytes(8))
+        return plain(*arguments)
 
     sea = currents()
     for name in "1.nc", "2.nc":
         sea.to_netcdf(name)
     whole = xr.open_mfdataset(["1.nc", "2.nc"], combine="nested", concat_dim="time")
-    monkeypatch.setattr(_census_copy.Description, "write", write)
+    monkeypatch.setattr(bw.Job, "_launch", launch)
     with pytest.raises(bw.BadInput, match="2.nc changed while it was being read"):
         bw.census(whole.isel(time=slice(9)), processes=1)
 
 
 @pytest.mark.parametrize("form", ["optimized", "inlined"])
 def test_it_is_watched_whatever_the_form_of_its_graph(monkeypatch, form):
-    def write(self, folder, with_fields=True, plain=_census_copy.Description.write):
-        with out_of_sight() if with_fields else contextlib.nullcontext():
-            return plain(self, folder, with_fields)
+    def launch(*arguments, plain=bw.Job._launch):
+        with out_of_sight():
+            return plain(*arguments)
 
     import dask
 
@@ -81,7 +78,7 @@ def test_it_is_watched_whatever_the_form_of_its_graph(monkeypatch, form):
     if form == "inlined":
         whole = xr.open_dataset("a.zarr", engine="zarr", chunks={}, inline_array=True)
     assert len(bw.census(part := whole.isel(time=slice(7)), processes=1)) > 0
-    monkeypatch.setattr(_census_copy.Description, "write", write)
+    monkeypatch.setattr(bw.Job, "_launch", launch)
     with pytest.raises(bw.BadInput, match="changed while it was being read"):
         bw.census(part, processes=1)
 
@@ -90,20 +87,19 @@ def test_it_is_watched_beside_a_cluster_of_dask_too(script):
     currents()
     job = script("""
         import os, distributed, xarray as xr, blockwork as bw
-        from blockwork._eddies._census_copy import Description
 
-        def write(self, folder, with_fields=True, plain=Description.write):
-            os.rename("a.zarr", "away" if with_fields else "a.zarr")
+        def launch(*arguments, plain=bw.Job._launch):
+            os.rename("a.zarr", "away")
             try:
-                return plain(self, folder, with_fields)
+                return plain(*arguments)
             finally:
-                os.rename("away" if with_fields else "a.zarr", "a.zarr")
+                os.rename("away", "a.zarr")
 
         if __name__ == "__main__":
             with distributed.Client(n_workers=1, threads_per_worker=1, dashboard_address=None):
                 part = xr.open_zarr("a.zarr").isel(time=slice(7))
                 print(*{len(bw.census(one, processes=1)) for one in (part, part.persist(), part.compute())})
-                Description.write = write
+                bw.Job._launch = launch
                 bw.census(part, processes=1)
         """)
     done = subprocess.run([sys.executable, job], capture_output=True, text=True, timeout=300)
@@ -129,25 +125,24 @@ def test_nor_is_a_store_copied_that_is_away_all_along():
 
 @pytest.mark.parametrize("fault, outcome", [("none", "is done"), ("rewritten", "changed"),
                                             ("out_of_sight", "changed")])
-def test_a_remote_dataset_is_watched_while_the_census_copies_it(tmp_path, script, fault, outcome):
+def test_a_remote_dataset_is_watched_while_the_census_reads_it(tmp_path, script, fault, outcome):
     currents()
     os.remove("a.zarr/u/c/2/0/0")
     job = script("""
         import contextlib, os, sys, xarray as xr, zarr, blockwork as bw
-        from blockwork._eddies._census_copy import Description
 
-        def write(self, folder, with_fields=True, plain=Description.write):
-            fault = with_fields and sys.argv[2]
+        def launch(*arguments, plain=bw.Job._launch):
+            fault = sys.argv[2]
             if fault == "out_of_sight":
                 os.rename("a.zarr/u/c/3", "away")
-            paths = plain(self, folder, with_fields)
+            paths = plain(*arguments)
             if fault == "out_of_sight":
                 os.rename("away", "a.zarr/u/c/3")
             if fault == "rewritten":
                 zarr.open_array("a.zarr/u", mode="r+")[3] += 10
             return paths
 
-        Description.write = write
+        bw.Job._launch = launch
         bw.census(xr.open_zarr(sys.argv[1]).isel(time=slice(7)), processes=1)
         print("is done", file=sys.stderr)
         """)
@@ -160,28 +155,26 @@ def test_a_remote_dataset_is_watched_while_the_census_copies_it(tmp_path, script
     (True, 1, "append()", "is the same"), (True, 3, "append()", "is the same"), (False, 3, "append()", "is the same"),
     (True, 3, "append(); u[7] += 1", "changed"), (False, 3, "append(); u[7] += 1", "changed"),
     (True, 1, "append(); u[0] += 1", "changed"), (True, 1, "append(); u.attrs['scale_factor'] = 2", "replaced")])
-def test_a_store_may_grow_while_the_census_copies_it(tmp_path, script, is_remote, days_in_a_chunk, event, outcome):
+def test_a_store_may_grow_while_the_census_reads_it(tmp_path, script, is_remote, days_in_a_chunk, event, outcome):
     sea = currents().compute().drop_encoding()
     sea.where(sea.x >= 10).chunk(time=days_in_a_chunk, x=10).to_zarr("a.zarr", mode="w")
     job = script(f"""
         import sys, xarray as xr, zarr, blockwork as bw
-        from blockwork._eddies._census_copy import Description
 
         def append():
             global u
             day.to_zarr("a.zarr", append_dim="time")
             u = zarr.open_array("a.zarr/u", mode="r+")
 
-        def write(self, folder, with_fields=True, plain=Description.write):
-            paths = plain(self, folder, with_fields)
-            if with_fields:
-                {event}
+        def launch(*arguments, plain=bw.Job._launch):
+            paths = plain(*arguments)
+            {event}
             return paths
 
         part = xr.open_zarr(sys.argv[1]).isel(y=slice(1, None))
         day = xr.open_zarr("a.zarr").isel(time=[0]).drop_vars(["x", "y"]).compute()
         expected = bw.census(part, processes=1)
-        Description.write = write
+        bw.Job._launch = launch
         print("is the same" * (len(expected) > 0 and expected.equals(bw.census(part, processes=1))), file=sys.stderr)
         """)
     with serving(tmp_path) as url:
@@ -193,9 +186,9 @@ def test_a_store_may_grow_while_the_census_copies_it(tmp_path, script, is_remote
 @pytest.mark.parametrize("name", ["a.zarr/u/c/0/0/0", "a.nc"])
 @pytest.mark.parametrize("is_rewritten", [False, True])
 def test_a_file_may_gain_a_link_but_no_other_cells_under_its_old_time(monkeypatch, name, is_rewritten):
-    def write(self, folder, with_fields=True, plain=_census_copy.Description.write):
-        paths = plain(self, folder, with_fields)
-        if with_fields and not os.path.exists("backup"):
+    def launch(*arguments, plain=bw.Job._launch):
+        paths = plain(*arguments)
+        if not os.path.exists("backup"):
             os.link(name, "backup")
             about, cell = os.stat(name), sea.u.values[0, 5, 5]
             with open(name, "r+b") as file:
@@ -209,7 +202,7 @@ def test_a_file_may_gain_a_link_but_no_other_cells_under_its_old_time(monkeypatc
     sea.to_netcdf("a.nc", encoding={"u": {"chunksizes": (1, 20, 30)}})
     part = xr.open_dataset(name.split("/")[0]).isel(time=slice(7))
     expected = bw.census(part, processes=1)
-    monkeypatch.setattr(_census_copy.Description, "write", write)
+    monkeypatch.setattr(bw.Job, "_launch", launch)
     with pytest.raises(bw.BadInput, match="changed while") if is_rewritten else contextlib.nullcontext():
         assert bw.census(part, processes=1).equals(expected) and len(expected) > 0
 
@@ -224,16 +217,14 @@ def test_a_store_that_only_fsspec_reads_is_copied_as_it_was_opened(tmp_path, scr
     currents()
     job = script(f"""
         import os, shutil, sys, xarray as xr, zarr, blockwork as bw
-        from blockwork._eddies._census_copy import Description
 
-        def write(self, folder, with_fields=True, plain=Description.write):
-            if with_fields:
-                {meanwhile or "pass"}
-            return plain(self, folder, with_fields)
+        def launch(*arguments, plain=bw.Job._launch):
+            {meanwhile or "pass"}
+            return plain(*arguments)
 
         sea = xr.open_zarr(sys.argv[1], storage_options={{"headers": {{"Authorization": "x"}}}})
         {before}
-        Description.write = write
+        bw.Job._launch = launch
         bw.census(sea, processes=1)
         """)
     with serving(tmp_path) as url:

@@ -617,9 +617,10 @@ ARGUMENTS = {
                     xy_units=(None, "degrees")),
     bw.top: dict(CALL, k=ONE_OR_TWO),
 }
-# These change no answer; or they are the census, which is a command, and the functions that start no job.
+# These change no answer; or they start no job; or it is the census, whose cases are in test_census_in_process.py.
 WITHOUT_STEPS = {"block_memory", "leave_out_of_fingerprint", "like", "name_steps", "placement_hints", "record_settings",
-                 "run", "self_contained", "slide", "arguments", "census", "connect", "faces_to_cells", "open"}
+                 "run", "self_contained", "slide", "arguments", "census", "connect", "faces_to_cells", "open",
+                 "open_labels"}
 
 
 def test_every_argument_of_every_step_has_a_case():

@@ -13,7 +13,6 @@ import dask.array
 import numpy as np
 import pytest
 import xarray as xr
-from blockwork._eddies import _census_copy
 from blockwork._reading import _dask, _opaque
 from changing_input import create, currents, in_a_folder_of_its_own  # noqa: F401
 from harness import BLOCKWORK
@@ -142,15 +141,14 @@ def test_nor_is_a_mean_used_that_tasks_computed_from_another_version(run, declar
     assert is_right_or_refused(lambda: run(job, commit=1000).get(total), 0)
 
 
-def test_nor_does_the_census_copy_two_versions(monkeypatch, declared):
-    def write(self, folder, with_fields=True, plain=_census_copy.Description.write):
-        if with_fields:
-            np.random.default_rng(0).normal(size=2000).tofile("days/2.bin")
-        return plain(self, folder, with_fields)
+def test_nor_does_the_census_read_two_versions(monkeypatch, declared):
+    def launch(*arguments, plain=bw.Job._launch):
+        np.random.default_rng(0).normal(size=2000).tofile("days/2.bin")
+        return plain(*arguments)
 
     sea = xr.Dataset({"u": stacked(READERS["fromfile"]), "v": stacked(READERS["a copy"])})
     assert bw.census(sea, processes=1, **declared).empty
-    monkeypatch.setattr(_census_copy.Description, "write", write)
+    monkeypatch.setattr(bw.Job, "_launch", launch)
     assert is_right_or_refused(lambda: len(bw.census(sea, processes=1, **declared)), 0)
 
 

@@ -181,11 +181,16 @@ def test_a_call_of_the_library_is_resumed_unasked_only_if_it_is_closed(tmp_path,
     assert (again.returncode, again.stdout) == (status, "" if status else first.stdout), again.stderr
 
 
-def test_a_census_of_an_object_that_was_replaced_is_another_job(tmp_path, s3, monkeypatch):
-    def identity_for(days):
+def test_a_census_of_an_object_that_was_replaced_is_another_job(tmp_path, s3, script):
+    def status_for(days):
         assert blockwork(f"synth {days},1,32,32 -o", tmp_path / f"{days}.nc").returncode == 0
         s3.put("s3://bucket/ocean.nc", (tmp_path / f"{days}.nc").read_bytes())
-        return bw.census("s3://bucket/ocean.nc")
+        return resumed()
 
-    monkeypatch.setattr(bw._launching._node, "run_command_as_job", lambda identity, *_: identity())
-    assert identity_for(2) == bw.census("s3://bucket/ocean.nc") != identity_for(3)
+    def resumed():
+        done = blockwork("resume", tmp_path / "job") if (tmp_path / "job").exists() else subprocess.run(
+            [sys.executable, path, "--dir", tmp_path / "job"], capture_output=True, text=True, timeout=TIMEOUT_SECONDS)
+        return done.returncode
+
+    path = script('import blockwork as bw; bw.census("s3://bucket/ocean.nc", processes=1)')
+    assert [status_for(2), resumed(), status_for(3)] == [0, 0, 2]

@@ -329,19 +329,18 @@ while not os.path.exists("end"):
 def test_nor_is_one_waited_for_in_silence_whose_holders_have_left_no_draft(jobs):
     (jobs.folder / "analysis.py").write_text("""
 import os, signal, blockwork as bw
-from blockwork._eddies import _census
-def die_with_the_result(*arguments, plain=_census._catalog):  # it is published by then, and not yet saved
-    if (catalog := plain(*arguments)) is not None and not os.path.exists("spare"):
+def die_with_the_result(result):  # it is published by then, and not yet saved
+    if not os.path.exists("spare"):
         os.killpg(0, signal.SIGKILL)
-    open(f"waiting-{os.getpid()}", "w").close()
-    return catalog
-_census._catalog = die_with_the_result
+def run(job, options, finish, plain=bw.Job._run_here):
+    return plain(job, options, lambda result: die_with_the_result(result) or finish(result))
+bw.Job._run_here = run
 bw.census(synthetic=(2, 1, 64, 64), output="eddies.csv")
 """)
     nodes = start_nodes(jobs, "abc")
     wait_until(lambda: sum(node.process.poll() is not None for node in nodes) >= 2, "both holders to die")
     other = min(nodes, key=lambda node: node.process.poll() is not None)
-    wait_until((jobs.folder / f"waiting-{other.process.pid}").exists, "the third to see the job published")
+    wait_until(lambda: (jobs.folder / "eddies.csv").exists(), "the third to see the job published")
     notice = "saves its result; if it has ended there, resume it there"  # it may come before the second death
     deadline = time.monotonic() + 30  # a hang has no event; in other cases, a lost holder is named after 20 s
     wait_until(lambda: notice in other.stderr or time.monotonic() > deadline, "the third to speak")
@@ -354,25 +353,20 @@ bw.census(synthetic=(2, 1, 64, 64), output="eddies.csv")
 
 @pytest.mark.long
 def test_a_census_whose_writer_stalls_just_after_it_has_published_fails_no_script(jobs):
-    (jobs.folder / "stall").write_text(f"""#!{sys.executable}
-import fcntl, os, subprocess, sys, time
-ours, theirs = os.pipe()
-room = os.write(theirs, bytes(fcntl.fcntl(theirs, fcntl.F_GETPIPE_SZ)))  # so it stalls as it prints its outcome
-census = subprocess.Popen([os.environ["CENSUS"], *sys.argv[1:]], stdout=theirs, close_fds=False)
-os.close(theirs)
-while census.poll() is None and len([name for name in os.listdir() if name.startswith("inode-")]) < 2:
-    if os.path.exists("eddies.csv"):
-        open(f"inode-{{os.stat('eddies.csv').st_ino}}", "w").close()
-    time.sleep(0.02)
-sys.stdout.buffer.write(open(ours, "rb").read()[room:])
-sys.exit(census.wait())
-""")
-    (jobs.folder / "stall").chmod(0o700)
     (jobs.folder / "analysis.py").write_text("""
-import os, blockwork as bw
-from blockwork._eddies import _census
-os.environ["CENSUS"], _census._command = _census._command(), lambda: "./stall"
-print(len(bw.census(synthetic=(2, 1, 64, 64), output="eddies.csv")))
+import fcntl, os, threading, time, blockwork as bw
+def drain_once_another_has_published():
+    while len([name for name in os.listdir() if name.startswith("inode-")]) < 2:
+        if os.path.exists("eddies.csv"):
+            open(f"inode-{os.stat('eddies.csv').st_ino}", "w").close()
+        time.sleep(0.02)
+    while os.read(ours, 1 << 20):
+        pass
+(ours, theirs), stdout = os.pipe(), os.dup(1)
+os.write(theirs, bytes(fcntl.fcntl(theirs, fcntl.F_GETPIPE_SZ)))  # so it stalls as it prints its outcome
+os.dup2(theirs, 1)
+threading.Thread(target=drain_once_another_has_published, daemon=True).start()
+os.write(stdout, b"%d" % len(bw.census(synthetic=(2, 1, 64, 64), output="eddies.csv", json=True)))
 """)
     nodes = start_nodes(jobs, "ab")
     assert [node.wait() for node in nodes] == [0, 0], [node.stderr for node in nodes]

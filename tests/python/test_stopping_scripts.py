@@ -191,21 +191,17 @@ job.run()""")
 
 
 @pytest.mark.parametrize("on_nodes", [False, True])
-def test_sigterm_before_a_census_has_its_handler_names_the_command_that_resumes(jobs, on_nodes):
+def test_sigterm_while_a_census_inspects_its_input_names_the_command_that_resumes(jobs, on_nodes):
     write_with_gap(jobs, """
-if os.path.exists("gap"):
-    bw._eddies._census._command = lambda: "./slow-start"
+def inspect_slowly(*arguments, plain=bw._eddies._census._input_of):
+    pause()
+    return plain(*arguments)
+bw._eddies._census._input_of = inspect_slowly
 held("never")
 print(len(bw.census(synthetic=(2, 1, 128, 128))) > 0)""")
-    (jobs.folder / "slow-start").write_text("#!/bin/sh\ntouch paused-$PPID\nexec sleep 1000\n")
-    (jobs.folder / "slow-start").chmod(0o700)
     launchers = start_nodes(jobs) if on_nodes else [start(jobs)]
     for launcher in launchers:
         paused_node(jobs, [launcher])
-        # The script passes signals on once it has started the command.
-        status = pathlib.Path(f"/proc/{launcher.process.pid}/status")
-        wait_until(lambda: int(re.search(r"SigCgt:\s*(\w+)", status.read_text())[1], 16) >> signal.SIGTERM - 1 & 1,
-                   "its handler")
         launcher.process.terminate()
     advice = list(map(advice_of, launchers))
     (jobs.folder / "gap").unlink()

@@ -82,9 +82,9 @@ def census_with_a_forged_catalog(folder, script, monkeypatch, output):
     return subprocess.run([sys.executable, script(FORGED_CATALOG)], cwd=folder, capture_output=True, text=True)
 
 
-def test_a_census_reads_its_catalog_from_its_own_directory_when_another_takes_the_name(tmp_path, script, monkeypatch):
+def test_a_census_returns_its_own_catalog_when_another_takes_its_directory(tmp_path, script, monkeypatch):
     done = census_with_a_forged_catalog(tmp_path, script, monkeypatch, "")
-    assert int(done.stdout) == len((tmp_path / "moved/.blockwork-census.csv").read_text().splitlines()) - 1
+    assert int(done.stdout) == len(bw.census(tmp_path / "ocean.nc", processes=1))
 
 
 def test_a_census_does_not_return_a_catalog_that_took_the_name_of_its_output(tmp_path, script, monkeypatch):
@@ -100,7 +100,7 @@ def test_nor_another_of_the_users_own_that_takes_it_while_it_is_read(tmp_path, m
 
     reader = "_read_csv" if ending == ".csv" else "_read_variables"
 
-    def swap_and_read(path, read=getattr(bw._eddies._census, reader)):
+    def swap_and_read(path, read=getattr(bw._eddies._catalogs, reader)):
         (tmp_path / f"eddies{ending}").rename(tmp_path / "aside")
         (tmp_path / f"other{ending}").rename(tmp_path / f"eddies{ending}")
         return read(path)
@@ -108,7 +108,7 @@ def test_nor_another_of_the_users_own_that_takes_it_while_it_is_read(tmp_path, m
     dirs = (tmp_path / f"job{number}" for number in range(3))
     expected = census(1, "eddies")
     assert not census(2, "other").equals(expected)
-    monkeypatch.setattr(bw._eddies._census, reader, swap_and_read)
+    monkeypatch.setattr(bw._eddies._catalogs, reader, swap_and_read)
     assert census(1, "eddies").equals(expected)
 
 

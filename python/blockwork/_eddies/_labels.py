@@ -18,6 +18,9 @@ if TYPE_CHECKING:
 _ROLES = {"time": Role.time, "depth": Role.vertical, "j": Role.y, "i": Role.x}
 _COORDINATES = {"time": "time", "depth": "depth", "j": "y", "i": "x"}
 
+# By path. The labels get the coordinates of `like`, so only these show a job that their file is as it was opened.
+_as_opened: dict[str, Any] = {}
+
 
 def open_labels(path: str | os.PathLike, like: "xarray.DataArray | xarray.Dataset") -> "xarray.DataArray":
     """Opens the labels of a census so that they line up with its input, as in `temperature.where(labels >= 0)`.
@@ -47,6 +50,7 @@ def open_labels(path: str | os.PathLike, like: "xarray.DataArray | xarray.Datase
                                    decode_timedelta=False)
     if "eddy" not in file or file["eddy"].dims != tuple(_ROLES):
         raise BadInput(f"{os.fspath(path)} does not hold the labels of a census")
+    _as_opened[_outputs.absolute(path)] = file["eddy"].reset_coords(drop=True)
     like = _variable_on_cells(file, like) if isinstance(like, xarray.Dataset) else like
     dims = _dims_of(file, like)
     places = {own: _places(file, own, like, dim) for own, dim in dims.items()}
