@@ -55,9 +55,11 @@ struct Finder {
 
   // Whether its coordinates or its dimensions show that it lies on neither faces nor corners.
   bool is_at_centres(const FileVariable& part, Stagger of_coordinates) const {
+    // NEMO's mesh_mask.nc has one nav_lon beside variables of four kinds of point.
+    const bool may_have_faces =
+        stagger != Stagger::none || (options.ssh && !cells.is_1d() && part.file != u.file);
     if (const std::optional<CoordinatePair> own = comparable_coordinates(cells, part, dataset)) {
-      // NEMO's mesh_mask.nc has one nav_lon beside variables of four kinds of point.
-      if (stagger == Stagger::none || own->is_1d() ||
+      if (!may_have_faces || own->is_1d() ||
           std::ranges::count(part.named_coordinates(), own->x.name()) > 0) {
         return are_centres_of(cells, of_coordinates, *own);
       }
@@ -65,7 +67,7 @@ struct Finder {
     const auto plane_of = [](const FileVariable& one) {
       return std::array{one.dimension(-2), one.dimension(-1)};
     };
-    if (stagger == Stagger::none) return plane_of(part) == plane_of(u);
+    if (!may_have_faces) return plane_of(part) == plane_of(u);
     if (plane_of(part) == plane_of(u) || plane_of(part) == plane_of(v)) return false;
     const std::array of_cells{cells.y.dimension(cells.is_1d() ? -1 : -2), cells.x.dimension(-1)};
     return plane_of(u) != plane_of(v) &&

@@ -157,6 +157,11 @@ def test_nemo_has_its_cells_in_a_third_file(jobs):
     for shift in (0.5, 0), (0, 0.5), (0.5, 0.5):
         assert_needs_the_word(jobs, [*files, place(tracers, "temp", SmallRing(2), *shift)], "temp")
     assert checked(jobs, [*files, place(tracers, "temp", SmallRing(2), 0, 0)], "--measure temp")
+    mesh = jobs.folder / "mesh_mask.nc"
+    with netCDF4.Dataset(mesh, "w") as file, netCDF4.Dataset(add(tracers, "zos", ("time", "y", "x")), "a") as like:
+        grid_fields.put(file, "umask", ["y", "x"], np.ones(like["zos"].shape[1:]))
+        like["zos"].setncatts(dict(units="m", coordinates=like["temp"].coordinates))
+    assert_needs_the_word(jobs, [tracers, place(mesh, "umask", SmallRing(2), 0, 0, False), "--ssh zos"], "umask")
     add(files[0], "stress")
     for name in "uo", "stress":
         done = blockwork("census", *files, "-o c.csv --measure", name, cwd=jobs.folder)
