@@ -1,6 +1,7 @@
 #include "io/supplied_file.hpp"
 
 #include <algorithm>
+#include <blockwork/detail/computed_input.hpp>
 
 #include "io/inspection.hpp"
 #include "io/reorder.hpp"
@@ -110,11 +111,6 @@ bool is_supplied(const VariableLayout& variable) {
   return variable.segments[0].array->supplier() != nullptr;
 }
 
-bool is_computed(const Variable& variable) {
-  const Supplier* const supplier = variable.layout().segments[0].array->supplier();
-  return supplier != nullptr && supplier->is_computed;
-}
-
 std::vector<ChunkView> supplied_views(const VariableLayout& variable, const Box& box) {
   std::vector<ChunkView> views;
   for (const Segment& segment : variable.segments_in(box)) {
@@ -140,3 +136,8 @@ void hint_supplier(const VariableLayout& variable, Supplier::Hint hint, const Bo
 }
 
 }  // namespace bw::io
+
+bool bw::detail::is_computed(const Variable& variable) {
+  const io::Supplier* const supplier = variable.layout().segments[0].array->supplier();
+  return supplier != nullptr && supplier->is_computed;
+}

@@ -46,7 +46,6 @@ const Supplier* supplier_of(const std::shared_ptr<const FileIndex>& file, std::s
 
 // A variable's segments are either all supplied, or none is.
 bool is_supplied(const VariableLayout& variable);
-bool is_computed(const Variable& variable);  // so that every view of it costs the same again
 std::vector<ChunkView> supplied_views(const VariableLayout& variable, const Box& box);
 void hint_supplier(const VariableLayout& variable, Supplier::Hint hint, const Box& box);
 

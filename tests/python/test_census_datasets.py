@@ -197,7 +197,7 @@ def assert_right_or_refused(source, reference):
 def test_also_if_the_dataset_has_forgotten_its_file():
     sea = open_sea().drop_vars("T").rename(T="record")
     for key in 0, [0]:
-        with pytest.raises(bw.BadInput, match="--leading time"):
+        with pytest.raises(bw.BadInput, match='leading="time"'):
             bw.census(sea.isel(Z=key), processes=1)
     picked, kept = (bw.census(sea.isel(Z=key), leading="time", processes=1) for key in (0, [0]))
     assert picked[["snapshot", "cells"]].equals(kept[["snapshot", "cells"]]) and len(kept) > 0
@@ -288,7 +288,7 @@ def test_eastward_velocities_are_not_taken_to_point_along_the_axes_of_a_projecti
     sea.to_netcdf(path := tmp_path / "sea.nc")
     if degrees > 5:
         for source in path, sea:
-            with pytest.raises(bw.BadInput, match="give --x lon --y lat"):
+            with pytest.raises(bw.BadInput, match='give x="lon", y="lat"'):
                 bw.census(source, processes=1)
         assert len(bw.census(path, x="lon", y="lat", processes=1)) > 0
     else:
@@ -377,7 +377,7 @@ def test_a_projection_may_have_attributes_that_no_file_could():
 def test_a_projection_that_is_unknown_or_missing_is_not_guessed():
     sea = projected_sea(dict(grid_mapping_name="mollweide"), 0, 0)
     for source, reason in (sea, "not one that is known"), (sea.drop_vars("crs"), "missing"):
-        with pytest.raises(bw.BadInput, match=f"{reason}.*--components east"):
+        with pytest.raises(bw.BadInput, match=f"{reason}.*components=.east"):
             bw.census(source, processes=1)
 
 
@@ -385,7 +385,7 @@ def test_nor_along_those_of_a_projection_that_the_file_does_not_name():
     sea = open_sea()
     flow = (sea.u + 1j * sea.v) * np.exp(-1j * np.radians(60))
     turned = sea.assign(u=flow.real.assign_attrs(standard_name="eastward_sea_water_velocity"), v=flow.imag)
-    with pytest.raises(bw.BadInput, match="nothing says where the east lies.*--components east"):
+    with pytest.raises(bw.BadInput, match="nothing says where the east lies.*components=.east"):
         bw.census(turned, processes=1)
     along_x = sea.assign(u=sea.u.assign_attrs(turned.u.attrs))
     assert bw.census(along_x, components="east", processes=1).equals(bw.census(sea, processes=1))
@@ -754,7 +754,7 @@ def test_but_they_are_taken_where_they_are_true(tmp_path, change, options):
 
 def test_nor_are_nominal_axes_taken_for_the_cells_once_no_file_has_the_maps(tmp_path):
     write_tripolar(tmp_path / "a.nc")[["uo", "vo"]].to_netcdf(tmp_path / "again.nc")
-    with pytest.raises(bw.BadInput, match="may be only nominal.*--x xh --y yh"):
+    with pytest.raises(bw.BadInput, match="may be only nominal.*x=.xh., y=.yh"):
         census(tmp_path / "again.nc")
 
 
@@ -772,7 +772,7 @@ def test_nor_are_faces_taken_for_the_cells_of_a_c_grid_whose_maps_were_renamed(t
         census(renamed)
     pd.testing.assert_frame_equal(census(renamed, x="lon", y="lat"), census(tmp_path / "a.nc"))
     renamed.to_netcdf(tmp_path / "again.nc")
-    with pytest.raises(bw.BadInput, match="give --x lon --y lat"):
+    with pytest.raises(bw.BadInput, match='give x="lon", y="lat"'):
         census(tmp_path / "again.nc")
     with pytest.raises(bw.BadInput, match=f"lacks {x} and {y}"):
         census(xr.open_dataset(tmp_path / "a.nc")[["u", "v"]])

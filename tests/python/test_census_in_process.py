@@ -84,7 +84,7 @@ def test_a_large_catalog_is_lazy(monkeypatch, ending, calendar):
     monkeypatch.setattr(_catalogs, "_PARTITION_ROWS", 40)
     lazy = census(sea, output="{sigma}" + ending, **options)
     assert lazy.npartitions > 2 and len(lazy) == lazy.attrs["eddies"] == len(expected)
-    alike = {"polarity": str, "rotation": int}
+    alike = {"polarity": str, "rotation": int} | ({} if calendar == "standard" else {"date": object})
     pd.testing.assert_frame_equal(lazy.compute().reset_index(drop=True).astype(alike), expected.astype(alike),
                                   check_like=True)
     census(sea, output="{sigma}" + ending, smooth=1, **options)
@@ -112,7 +112,8 @@ def test_messages_name_keywords(options, said):
 
 
 @pytest.mark.parametrize("message, expected", [
-    ("give --stagger after (NEMO), before (MITgcm) or none", 'give stagger="after" (NEMO), "before" (MITgcm) or "none"'),
+    ("give --stagger after (NEMO), before (MITgcm) or none",
+     'give stagger="after" (NEMO), "before" (MITgcm) or "none"'),
     ("u's land; give --land-is-marked, or --x lon --y lat", 'u\'s land; give land_is_marked=True, or x="lon", y="lat"'),
     ("try --blocks 4,1,2,2. Or --u and --v", "try blocks=(4,1,2,2). Or u= and v="),
     ("/my--u/a --v.nc: no 'a --x b'; blockwork resume --from-start", None)])

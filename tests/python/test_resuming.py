@@ -8,8 +8,6 @@ import zarr
 from harness import TIMEOUT_SECONDS, blockwork
 from stopped_job import Stopped, compiled, output_of, package, package_of, returning
 
-import blockwork as bw
-
 READS_GAIN = "value = lambda: float(open('gain.txt').read())"
 
 

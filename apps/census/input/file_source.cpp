@@ -1,13 +1,13 @@
 #include "census/input/file_source.hpp"
 
 #include <algorithm>
+#include <blockwork/detail/computed_input.hpp>
 #include <set>
 
 #include "census/input/lost_land.hpp"
 #include "census/input/model_readers.hpp"
 #include "census/input/model_rows.hpp"
 #include "census/kernel.hpp"
-#include "io/supplied_file.hpp"
 
 namespace census {
 namespace {
@@ -31,7 +31,7 @@ class FileSource : public Source {
     if (!model_.is_plain) return Source::stored_cell_bytes();
     return u().encoding_at({0, 0, 0, 0}).cell_bytes() + v().encoding_at({0, 0, 0, 0}).cell_bytes();
   }
-  bool pays_for_each_read() const override { return bw::io::is_computed(u()); }
+  bool pays_for_each_read() const override { return bw::detail::is_computed(u()); }
   bool is_remote() const override { return is_remote_; }
   bw::Rereadable rereadable() const override { return model_.rereadable; }
 

@@ -45,14 +45,11 @@ def _cells_of(part: Any, **options: Any) -> np.ndarray:
 
 
 def _is_computed_elsewhere(data: Any) -> bool:
-    """And need not be, as an array must that was persisted on a cluster."""
     if not hasattr(data, "dask"):
         return False
     import dask.threaded
 
-    if dask.base.get_scheduler(collections=[data]) in (dask.threaded.get, dask.local.get_sync):
-        return False
-    return not ("distributed" in sys.modules and sys.modules["distributed"].futures_of(data))
+    return dask.base.get_scheduler(collections=[data]) not in (dask.threaded.get, dask.local.get_sync)
 
 
 @contextlib.contextmanager
@@ -136,7 +133,7 @@ class Lazy(Cells):
 
     def __init__(self, name: str, variable: Any, script: ScriptInput) -> None:
         super().__init__(name, variable)
-        self.source, self._reader = script.dataset[name], script.reader
+        self.source, self._reader, self._lock = script.dataset[name], script.reader, script.lock
         self.on_read: Callable[[Corner, np.ndarray], None] = lambda lower, values: None
         self._kept: dict[tuple[int, ...], np.ndarray] = {}
         self._kept_bytes = 0
@@ -181,7 +178,8 @@ class Lazy(Cells):
         if (key := (*lower, *upper)) not in self._kept:
             while self._kept_bytes > _MAX_KEPT_BYTES:
                 self._kept_bytes -= self._kept.pop(next(iter(self._kept))).nbytes
-            self._kept[key] = self._compute(*self._own_box(lower, upper))
+            with self._lock:
+                self._kept[key] = self._compute(*self._own_box(lower, upper))
             self._kept_bytes += self._kept[key].nbytes
         return self._kept[key]
 
@@ -190,7 +188,7 @@ class Lazy(Cells):
         self.form.refuse_unknown_land(values)
         self.on_read(lower, values)
         try:
-            return np.require(self.form.pack(values), requirements="CAE")
+            return np.require(self.form.pack(values), self.form.dtype, "CAE")
         except NotAsStored:
             raise BadInput(f"{self.name} no longer fits its packing, so it has changed while it was being read: open "
                            "it again, and start a new job") from None

@@ -1,10 +1,13 @@
 """A Dataset, of which the script's own process reads some cells before the census. That obeys the rules of a job."""
 
 import contextlib
+import sys
+import threading
 from collections.abc import Iterable, Iterator
 from typing import Any
 
 from .. import _engine
+from .._errors import BadInput
 from .._fingerprint import _identity
 from . import _opaque, _remembered
 from ._dask import repeatable
@@ -17,6 +20,7 @@ class ScriptInput:
     Attributes:
         dataset: the same, in which these variables give the same cells however often they are computed.
         reader: reads them, here and in the job.
+        lock: for the reader, which the engine may call on two threads while it plans.
     """
 
     def __init__(self, dataset: Any, names: Iterable[Any], rereadable: Iterable[Any]) -> None:
@@ -25,14 +29,19 @@ class ScriptInput:
         self._declared = _engine.Rereadable([], [
             _engine.Rereadable.as_of_now([path for path in paths if path not in urls]),
             *([_engine.Dataset(urls).rereadable()] if urls else [])])
-        self.reader = Input()
+        self.reader, self.lock = Input(), threading.Lock()
         self._files, as_given = self.reader.files, [dataset[name] for name in names]
         self._files.inspect(as_given)
         _remembered.refuse_if_moved(as_given, self._files)
         self.dataset = dataset
         for name in (one.name for one in as_given if _opaque.is_dask_array(one.variable._data)):
             cells = repeatable(given_cells := dataset.variables[name].data)
-            if _opaque.has_opaque_source(given_cells):
+            if "distributed" in sys.modules and sys.modules["distributed"].futures_of(given_cells):
+                if not _opaque.is_small(cells):
+                    raise BadInput(f"{name} is persisted on a cluster of Dask, where workers cannot read it. Give it "
+                                   "as it was before .persist(), or call .load() if it fits in memory")
+                cells = given_cells.compute()
+            elif _opaque.has_opaque_source(given_cells):
                 if _opaque.is_small(cells):
                     with self._files.reading([cells]):
                         cells = repeatable(_opaque.computed(cells))

@@ -44,7 +44,8 @@ def _is_zarr(array: Any) -> bool:
 
 
 def _away(array: Any) -> BadInput:
-    return BadInput(f"{_name_of(array)}: cannot be read, and nor can the metadata of its array; restore the store")
+    return BadInput(f"{_name_of(array)}: cannot be read, and nor can the metadata of its array; restore the store. "
+                    "If it has only consolidated metadata, call .load() first")
 
 
 def _version_of(array: Any) -> tuple[Any, Iterable[str]]:

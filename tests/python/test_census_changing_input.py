@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import re
 import subprocess
 import sys
 
@@ -10,60 +11,64 @@ import pytest
 import xarray as xr
 import zarr
 from blockwork._reading._watching import Watch
-from changing_input import add_ten, currents, in_a_folder_of_its_own, out_of_sight  # noqa: F401
+from changing_input import currents, in_a_folder_of_its_own, out_of_sight  # noqa: F401
+from during_census import after_reading, before_reading
 from web_server import serving
 
 pytestmark = pytest.mark.filterwarnings("ignore::UserWarning")
 
 
-@contextlib.contextmanager
-def rewritten():
-    yield
-    add_ten()
+AWAY = "a.zarr/[uv].*: cannot be read"
+CHANGED = "changed while it was being read|has changed since"
 
 
-@pytest.mark.parametrize("fault", [rewritten, out_of_sight])
-def test_a_dataset_is_watched_while_the_census_reads_it(monkeypatch, fault):
-    def launch(*arguments, plain=bw.Job._launch):
-        with fault():
-            return plain(*arguments)
+@pytest.fixture(autouse=True)
+def scripts_find_the_hooks(monkeypatch):
+    monkeypatch.setenv("PYTHONPATH", os.path.dirname(__file__), prepend=os.pathsep)
 
+
+def census(sea):
+    return bw.census(sea, processes=1, blocks=(1, 1, 1, 1))
+
+
+@pytest.mark.parametrize("when", [before_reading, after_reading])
+@pytest.mark.parametrize("fault, said", [("zarr.open_array('a.zarr/u', mode='r+')[:] += 10", f"a.zarr/u.*({CHANGED})"),
+                                         ("os.rename('a.zarr', 'away')", AWAY)], ids=["rewritten", "out of sight"])
+def test_a_dataset_is_watched_while_the_census_reads_it(monkeypatch, when, fault, said):
     part = currents().isel(time=slice(7))
-    monkeypatch.setattr(bw.Job, "_launch", launch)
-    with pytest.raises(bw.BadInput, match="a.zarr/[uv] changed while it was being read"):
-        bw.census(part, processes=1)
+    when(fault, monkeypatch.setattr)
+    with pytest.raises(bw.BadInput, match=said):
+        census(part)
 
 
+APPEND = """import xarray as xr
+xr.open_zarr('a.zarr').isel(time=[0]).drop_vars(['x', 'y']).compute().to_zarr('a.zarr', append_dim='time')
+u = zarr.open_array('a.zarr/u', mode='r+')
+"""
+
+
+@pytest.mark.parametrize("is_loaded", [False, True])
 @pytest.mark.parametrize("kind", ["store", "series"])
-def test_what_lies_outside_the_slice_that_it_copies_may_grow(monkeypatch, kind):
-    def launch(*arguments, plain=bw.Job._launch):
-        sea[["u", "v"]].drop_vars(["x", "y"]).to_zarr("a.zarr", append_dim="time")
-        os.utime("2.nc")
-        return plain(*arguments)
-
+def test_what_lies_outside_a_slice_may_grow_if_that_is_loaded(monkeypatch, kind, is_loaded):
     sea = currents().compute()
     for name in "1.nc", "2.nc":
         sea.to_netcdf(name)
     whole = xr.open_zarr("a.zarr") if kind == "store" else xr.open_mfdataset(
         ["1.nc", "2.nc"], combine="nested", concat_dim="time")
-    expected = bw.census(part := whole.isel(time=slice(7)), processes=1)
-    monkeypatch.setattr(bw.Job, "_launch", launch)
-    assert len(bw.census(part, processes=1)) == len(expected) > 0
+    expected = census(part := whole.isel(time=slice(7)))
+    before_reading(APPEND + "os.utime('2.nc')", monkeypatch.setattr)
+    with contextlib.nullcontext() if is_loaded else contextlib.suppress(bw.BadInput):
+        assert census(part.load() if is_loaded else part).equals(expected) and len(expected) > 0
 
 
 def test_but_a_file_within_that_slice_may_not(monkeypatch):
-    def launch(*arguments, plain=bw.Job._launch):
-        with open("2.nc", "ab") as file:
-            file.write(bytes(8))
-        return plain(*arguments)
-
     sea = currents()
     for name in "1.nc", "2.nc":
         sea.to_netcdf(name)
     whole = xr.open_mfdataset(["1.nc", "2.nc"], combine="nested", concat_dim="time")
-    monkeypatch.setattr(bw.Job, "_launch", launch)
-    with pytest.raises(bw.BadInput, match="2.nc changed while it was being read"):
-        bw.census(whole.isel(time=slice(9)), processes=1)
+    before_reading("open('2.nc', 'ab').write(bytes(8))", monkeypatch.setattr)
+    with pytest.raises(bw.BadInput, match="2.nc: changed while it was being read"):
+        census(whole.isel(time=slice(9)))
 
 
 @pytest.mark.parametrize("form", ["optimized", "inlined"])
@@ -79,7 +84,7 @@ def test_it_is_watched_whatever_the_form_of_its_graph(monkeypatch, form):
         whole = xr.open_dataset("a.zarr", engine="zarr", chunks={}, inline_array=True)
     assert len(bw.census(part := whole.isel(time=slice(7)), processes=1)) > 0
     monkeypatch.setattr(bw.Job, "_launch", launch)
-    with pytest.raises(bw.BadInput, match="changed while it was being read"):
+    with pytest.raises(bw.BadInput, match=AWAY):
         bw.census(part, processes=1)
 
 
@@ -103,10 +108,10 @@ def test_it_is_watched_beside_a_cluster_of_dask_too(script):
                 bw.census(part, processes=1)
         """)
     done = subprocess.run([sys.executable, job], capture_output=True, text=True, timeout=300)
-    assert int(done.stdout) > 0 and done.returncode == 2 and "changed while it was" in done.stderr, done.stderr
+    assert int(done.stdout) > 0 and done.returncode == 2 and "cannot be read" in done.stderr, done.stderr
 
 
-def test_two_copies_are_watched_though_the_first_to_begin_ends_first():
+def test_two_readings_are_watched_though_the_first_to_begin_ends_first():
     u, plain_get = currents().u.data, zarr.storage.LocalStore.get
     with contextlib.ExitStack() as first:  # as in two threads
         first.enter_context(Watch().reading([u]))
@@ -117,94 +122,70 @@ def test_two_copies_are_watched_though_the_first_to_begin_ends_first():
     assert zarr.storage.LocalStore.get is plain_get
 
 
-def test_nor_is_a_store_copied_that_is_away_all_along():
+def test_nor_is_a_store_read_that_is_away_all_along():
     part = currents().isel(time=slice(7))
     with out_of_sight(), pytest.raises(bw.BadInput, match="a.zarr"):
         bw.census(part, processes=1)
 
 
-@pytest.mark.parametrize("fault, outcome", [("none", "is done"), ("rewritten", "changed"),
-                                            ("out_of_sight", "changed")])
-def test_a_remote_dataset_is_watched_while_the_census_reads_it(tmp_path, script, fault, outcome):
+@pytest.mark.parametrize("when, fault, outcome", [
+    ("after_reading", "", "is done"), ("after_reading", "zarr.open_array('a.zarr/u', mode='r+')[3] += 10", "changed"),
+    ("before_reading", "os.rename('a.zarr/u/c/3', 'away')", "changed")], ids=["none", "rewritten", "out of sight"])
+def test_a_remote_dataset_is_watched_while_the_census_reads_it(tmp_path, script, when, fault, outcome):
     currents()
     os.remove("a.zarr/u/c/2/0/0")
-    job = script("""
-        import contextlib, os, sys, xarray as xr, zarr, blockwork as bw
+    job = script(f"""
+        import sys, xarray as xr, blockwork as bw, during_census
 
-        def launch(*arguments, plain=bw.Job._launch):
-            fault = sys.argv[2]
-            if fault == "out_of_sight":
-                os.rename("a.zarr/u/c/3", "away")
-            paths = plain(*arguments)
-            if fault == "out_of_sight":
-                os.rename("away", "a.zarr/u/c/3")
-            if fault == "rewritten":
-                zarr.open_array("a.zarr/u", mode="r+")[3] += 10
-            return paths
-
-        bw.Job._launch = launch
-        bw.census(xr.open_zarr(sys.argv[1]).isel(time=slice(7)), processes=1)
+        during_census.{when}({fault!r})
+        bw.census(xr.open_zarr(sys.argv[1]).isel(time=slice(7)), processes=1, blocks=(1, 1, 1, 1))
         print("is done", file=sys.stderr)
         """)
     with serving(tmp_path) as url:
-        done = subprocess.run([sys.executable, job, f"{url}/a.zarr", fault], capture_output=True, text=True)
+        done = subprocess.run([sys.executable, job, f"{url}/a.zarr"], capture_output=True, text=True)
     assert outcome in done.stderr.splitlines()[-1], done.stderr
 
 
 @pytest.mark.parametrize("is_remote, days_in_a_chunk, event, outcome", [
-    (True, 1, "append()", "is the same"), (True, 3, "append()", "is the same"), (False, 3, "append()", "is the same"),
-    (True, 3, "append(); u[7] += 1", "changed"), (False, 3, "append(); u[7] += 1", "changed"),
-    (True, 1, "append(); u[0] += 1", "changed"), (True, 1, "append(); u.attrs['scale_factor'] = 2", "replaced")])
-def test_a_store_may_grow_while_the_census_reads_it(tmp_path, script, is_remote, days_in_a_chunk, event, outcome):
+    (True, 1, "", "is the same|changed"), (True, 3, "", "is the same|changed"), (False, 3, "", "is the same|changed"),
+    (True, 3, "u[7] += 1", "changed"), (False, 3, "u[7] += 1", "changed"),
+    (True, 1, "u[0] += 1", "changed"), (True, 1, "u.attrs['scale_factor'] = 2", "replaced|changed")])
+def test_a_store_that_grows_during_a_census_is_right_or_refused(tmp_path, script, is_remote, days_in_a_chunk, event,
+                                                                outcome):
     sea = currents().compute().drop_encoding()
     sea.where(sea.x >= 10).chunk(time=days_in_a_chunk, x=10).to_zarr("a.zarr", mode="w")
     job = script(f"""
-        import sys, xarray as xr, zarr, blockwork as bw
+        import sys, xarray as xr, blockwork as bw, during_census
 
-        def append():
-            global u
-            day.to_zarr("a.zarr", append_dim="time")
-            u = zarr.open_array("a.zarr/u", mode="r+")
-
-        def launch(*arguments, plain=bw.Job._launch):
-            paths = plain(*arguments)
-            {event}
-            return paths
-
-        part = xr.open_zarr(sys.argv[1]).isel(y=slice(1, None))
-        day = xr.open_zarr("a.zarr").isel(time=[0]).drop_vars(["x", "y"]).compute()
-        expected = bw.census(part, processes=1)
-        bw.Job._launch = launch
-        print("is the same" * (len(expected) > 0 and expected.equals(bw.census(part, processes=1))), file=sys.stderr)
+        part, options = xr.open_zarr(sys.argv[1]).isel(y=slice(1, None)), dict(processes=1, blocks=(1, 1, 1, 1))
+        expected = bw.census(part, **options)
+        during_census.after_reading({APPEND + event!r})
+        print("is the same" * (len(expected) > 0 and expected.equals(bw.census(part, **options))), file=sys.stderr)
         """)
     with serving(tmp_path) as url:
         done = subprocess.run([sys.executable, job, f"{url if is_remote else '.'}/a.zarr"], capture_output=True,
                               text=True)
-    assert outcome in done.stderr.splitlines()[-1], done.stderr
+    assert os.path.exists("has happened") and re.search(outcome, done.stderr.splitlines()[-1]), done.stderr
 
 
+@pytest.mark.parametrize("when", [before_reading, after_reading])
 @pytest.mark.parametrize("name", ["a.zarr/u/c/0/0/0", "a.nc"])
 @pytest.mark.parametrize("is_rewritten", [False, True])
-def test_a_file_may_gain_a_link_but_no_other_cells_under_its_old_time(monkeypatch, name, is_rewritten):
-    def launch(*arguments, plain=bw.Job._launch):
-        paths = plain(*arguments)
-        if not os.path.exists("backup"):
-            os.link(name, "backup")
-            about, cell = os.stat(name), sea.u.values[0, 5, 5]
-            with open(name, "r+b") as file:
-                file.seek(file.read().index(cell.tobytes()))
-                file.write((cell + is_rewritten).tobytes())
-            os.utime(name, ns=(about.st_atime_ns, about.st_mtime_ns))
-        return paths
-
+def test_a_file_may_gain_a_link_but_no_other_cells_under_its_old_time(monkeypatch, name, is_rewritten, when):
     sea = currents().compute().drop_encoding()
     sea.chunk(time=1).to_zarr("a.zarr", mode="w", encoding={"u": {"compressors": None}})
     sea.to_netcdf("a.nc", encoding={"u": {"chunksizes": (1, 20, 30)}})
-    part = xr.open_dataset(name.split("/")[0]).isel(time=slice(7))
-    expected = bw.census(part, processes=1)
-    monkeypatch.setattr(bw.Job, "_launch", launch)
-    with pytest.raises(bw.BadInput, match="changed while") if is_rewritten else contextlib.nullcontext():
-        assert bw.census(part, processes=1).equals(expected) and len(expected) > 0
+    part, cell = xr.open_dataset(name.split("/")[0]).isel(time=slice(7)), sea.u.values[0, 5, 5]
+    expected = census(part)
+    when(f"""os.link({name!r}, "backup")
+about = os.stat("backup")
+with open("backup", "r+b") as file:
+    file.seek(file.read().index({cell.tobytes()}))
+    file.write({(cell + is_rewritten).tobytes()})
+os.utime("backup", ns=(about.st_atime_ns, about.st_mtime_ns))""", monkeypatch.setattr)
+    with pytest.raises(bw.BadInput, match=CHANGED) if is_rewritten else contextlib.suppress(bw.BadInput):
+        assert census(part).equals(expected)
+    assert is_rewritten or (census(part).equals(expected) and len(expected) > 0)  # a new job is the remedy
 
 
 @pytest.mark.parametrize("before, meanwhile, outcome", [
@@ -213,7 +194,7 @@ def test_a_file_may_gain_a_link_but_no_other_cells_under_its_old_time(monkeypatc
     ("zarr.open_array('a.zarr/x', mode='r+')[:] += 5", "", "was replaced"),
     ("", "zarr.open_array('a.zarr/v', mode='r+').resize((9, 20, 30)); shutil.rmtree('a.zarr/v/c')", "changed")],
     ids=["away", "packed anew", "moved", "half written with one more day"])
-def test_a_store_that_only_fsspec_reads_is_copied_as_it_was_opened(tmp_path, script, before, meanwhile, outcome):
+def test_a_store_that_only_fsspec_reads_is_taken_as_it_was_opened(tmp_path, script, before, meanwhile, outcome):
     currents()
     job = script(f"""
         import os, shutil, sys, xarray as xr, zarr, blockwork as bw
@@ -233,10 +214,10 @@ def test_a_store_that_only_fsspec_reads_is_copied_as_it_was_opened(tmp_path, scr
 
 
 @pytest.mark.parametrize("zarr_format, damage, outcome", [
-    (2, "", "True"), (3, "", "True"), (2, "os.remove('a.zarr/u/3.0.0')", "restore the store"),
+    (2, "", "call .load()"), (3, "", "call .load()"), (2, "sea.load()", "True"), (3, "sea.load()", "True"),
+    (2, "os.remove('a.zarr/u/3.0.0')", "restore the store"),
     (2, "zarr.open_consolidated('a.zarr')['x'][:] += 1", "coordinate 'x' shows")])
-def test_a_remote_store_with_only_consolidated_metadata_is_copied_if_it_is_whole(tmp_path, script, zarr_format, damage,
-                                                                                 outcome):
+def test_a_remote_store_with_only_consolidated_metadata_must_be_loaded(tmp_path, script, zarr_format, damage, outcome):
     sea = currents().compute().drop_encoding()
     sea.to_netcdf("a.nc")
     sea.chunk(time=1).to_zarr("a.zarr", mode="w", zarr_format=zarr_format)
