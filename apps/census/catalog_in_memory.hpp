@@ -15,12 +15,15 @@ class CatalogInMemory {
   template <class Get>
   void column(std::string name, Get get, bw::ColumnOptions options = {}) {
     using Value = std::decay_t<std::invoke_result_t<Get, const Row&>>;
-    columns_.push_back({std::move(name), bw::data_type_of<Value>(), std::move(options)});
-    extractors_.push_back([get](std::span<const Row> rows) {
+    extractors_.push_back([get, rounds = options.nine_digits](std::span<const Row> rows) {
       bw::Bytes bytes(rows.size() * sizeof(Value));
-      std::ranges::transform(rows, reinterpret_cast<Value*>(bytes.data()), get);
+      const std::span values(reinterpret_cast<Value*>(bytes.data()), rows.size());
+      std::ranges::transform(rows, values.begin(), get);
+      if (std::is_floating_point_v<Value> && rounds)
+        std::ranges::transform(values, values.begin(), to_nine_digits);
       return bytes;
     });
+    columns_.push_back({std::move(name), bw::data_type_of<Value>(), std::move(options)});
   }
 
   const std::vector<bw::Column>& columns() const { return columns_; }
@@ -32,6 +35,15 @@ class CatalogInMemory {
   static std::int64_t row_count(const Part& part) { return part.at(0).size() / sizeof(Row::id); }
 
  private:
+  // As in a CSV. The last bits of a sum depend on the blocks, and so on the form of the input.
+  static double to_nine_digits(double value) {
+    if (value == 0 || !std::isfinite(value)) return value;
+    const double places = std::min(8 - std::floor(std::log10(std::abs(value))), 300.0);
+    const double power = std::pow(10, std::abs(places));
+    return places < 0 ? std::nearbyint(value / power) * power
+                      : std::nearbyint(value * power) / power;
+  }
+
   std::vector<bw::Column> columns_;
   std::vector<std::function<bw::Bytes(std::span<const Row>)>> extractors_;
 };

@@ -10,6 +10,6 @@ Group: input. Kind: wrong answer. Rank: 3. State: fixed.
 
 **Fix.** The method is made afresh, under a lock, from the watches that are going on.
 
-**Test.** `test_copied_input.py::test_two_copies_are_watched_though_the_first_to_begin_ends_first`
+**Test.** `test_census_changing_input.py::test_two_readings_are_watched_though_the_first_to_begin_ends_first`
 
 **Cost.** None.

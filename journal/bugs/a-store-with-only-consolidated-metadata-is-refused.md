@@ -10,6 +10,9 @@ Group: input. Kind: broken promise. Rank: 3. State: fixed.
 
 **Fix.** It is copied if the consolidated metadata still has the same header, its coordinates are the same, and every chunk that was asked for was there and is unchanged.
 
-**Test.** `test_copied_input.py::test_a_remote_store_with_only_consolidated_metadata_is_copied_if_it_is_whole`
+**Since then.** The census [no longer copies a Dataset](../census-in-the-process.md), and that fix went with the copy. Its input is compared whole, like any job's,
+so this is refused again. That is by design, and `.load()` is the remedy.
+
+**Test.** `test_census_changing_input.py::test_a_remote_store_with_only_consolidated_metadata_must_be_loaded`
 
 **Cost.** One that lacks a chunk is still refused, since a store that is being removed looks just the same.

@@ -10,7 +10,7 @@ Group: input. Kind: wrong answer. Rank: 2. State: fixed.
 
 **Fix.** The copy is computed by threads of the script's own process, whatever Dask's scheduler is. Only a variable that rests on what was persisted on a cluster is left to it.
 
-**Test.** `test_copied_input.py::test_it_is_watched_beside_a_cluster_of_dask_too`
+**Test.** `test_census_changing_input.py::test_it_is_watched_beside_a_cluster_of_dask_too`
 
 **Review.** A reviewer used Dask's scheduler of processes. The count was right, and a day that was rewritten during the copy was refused.
 

@@ -11,7 +11,7 @@ likewise taken of no cells. If the store had been packed anew, the velocities we
 
 **Fix.** A Zarr array whose metadata is not found is refused, as a local one is. After the copy, Zarr reads the header and the coordinates again. Chunks are watched for appearing or vanishing even if the store gives no stamps.
 
-**Test.** `test_copied_input.py::test_a_store_that_only_fsspec_reads_is_copied_as_it_was_opened` and `test_changed_input.py::test_nor_is_a_mean_computed_from_it_while_it_is_away`
+**Test.** `test_census_changing_input.py::test_a_store_that_only_fsspec_reads_is_taken_as_it_was_opened` and `test_changed_input.py::test_nor_is_a_mean_computed_from_it_while_it_is_away`
 
 **Review.** A reviewer removed a chunk, `u`, and the whole store from an S3 server at the end of the copy, through s3fs and obstore. Each was refused. But so was [a sound store with only consolidated metadata](a-store-with-only-consolidated-metadata-is-refused.md).
 

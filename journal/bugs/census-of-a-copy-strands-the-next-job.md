@@ -11,7 +11,7 @@ Group: identity. Kind: broken promise. Rank: 2. State: fixed.
 **Fix.** A finished census of a copy leaves a note in its directory: a hash of the copy's contents, its options, the code and its outputs' stamps, with its outcome. A resume that finds the same does not run it again.
 One that was not finished, or whose outputs are in a bucket, is still run from the start.
 
-**Test.** `test_examples.py::test_an_unchanged_example_is_the_same_job_in_another_process[eddy_composites.py]`, `test_resumed_input.py::test_a_census_of_a_copy_is_run_again_only_for_other_cells`
+**Test.** `test_examples.py::test_an_unchanged_example_is_the_same_job_in_another_process[eddy_composites.py]`, `test_resumed_input.py::test_a_census_of_a_dataset_in_memory_is_resumed_only_with_the_same_cells`
 
 **Review.** A reviewer resumed a finished census of a copy. It kept its labels, made them again once they were removed, and refused to replace them once they were edited.
 

@@ -10,6 +10,6 @@ Group: input. Kind: hang. Rank: 2. State: fixed.
 
 **Fix.** The search ends after the three steps that a file can be away, and the Dataset is then copied.
 
-**Test.** `test_copied_input.py::test_it_is_watched_beside_a_cluster_of_dask_too`
+**Test.** `test_census_changing_input.py::test_it_is_watched_beside_a_cluster_of_dask_too`
 
 **Cost.** None.

@@ -10,7 +10,10 @@ Group: input. Kind: broken promise. Rank: 2. State: fixed.
 
 **Fix.** Of a local array, only the chunks that Zarr has asked for are compared with the listing. Of a series, only the files beneath the slice are watched.
 
-**Test.** `test_copied_input.py::test_what_lies_outside_the_slice_that_it_copies_may_grow`
+**Since then.** The census [no longer copies a Dataset](../census-in-the-process.md), and that fix went with the copy. Its input is compared whole, like any job's,
+so this is refused again. That is by design, and `.load()` is the remedy.
+
+**Test.** `test_census_changing_input.py::test_what_lies_outside_a_slice_may_grow_if_that_is_loaded`
 
 **Review.** A reviewer rewrote a day within the slice during the copy: in formats 2 and 3, in shards, without Dask, and beneath rechunking, a rolling mean, a list of indices and `map_blocks`. Each was refused, and each gave the right count when left alone. [An optimized graph](census-of-an-optimized-graph-is-not-watched.md) was not watched, before this fix either.
 

@@ -10,7 +10,7 @@ Group: input. Kind: wrong answer. Rank: 2. State: fixed.
 
 **Fix.** It looks at the tasks that the slice needs: at keys of that name, and at the arrays of xarray's that a task holds itself.
 
-**Test.** `test_copied_input.py::test_it_is_watched_whatever_the_form_of_its_graph`
+**Test.** `test_census_changing_input.py::test_it_is_watched_whatever_the_form_of_its_graph`
 
 **Review.** A reviewer gave such graphs to jobs, whose checks [still missed them](an-optimized-graph-hides-its-input.md). The censuses of optimized and inlined Datasets of three models and of altimetry were those of c3405da.
 

@@ -11,6 +11,6 @@ Group: security. Kind: security. Rank: 1. State: fixed.
 **Fix.** The directory is held from before the census starts, and the catalog is read through that. It is still written by name, as any output is, so an earlier
 swap should fail the call.
 
-**Test.** `test_working_directory.py::test_a_census_reads_its_catalog_from_its_own_directory_when_another_takes_the_name`
+**Test.** `test_working_directory.py::test_a_census_returns_its_own_catalog_when_another_takes_its_directory`
 
 **Cost.** None.

@@ -11,7 +11,7 @@ under the old dates, with status 0. The local ones were also unpacked by their o
 
 **Fix.** The array's own library reads them again: for remote input in the reading process, under its deadline.
 
-**Test.** `test_moved_coordinates.py::test_moved_dates_are_noticed_where_the_engine_cannot_read`, `test_moved_coordinates.py::test_so_is_local_input_that_the_engine_does_not_read` and `test_moved_coordinates.py::test_so_is_a_remote_file_that_the_census_copies`
+**Test.** `test_moved_coordinates.py::test_moved_dates_are_noticed_where_the_engine_cannot_read`, `test_moved_coordinates.py::test_so_is_local_input_that_the_engine_does_not_read` and `test_moved_coordinates.py::test_so_is_a_remote_file_that_the_census_reads`
 
 **Review.** A reviewer read the code and ran its tests, and tried no other trigger.
 

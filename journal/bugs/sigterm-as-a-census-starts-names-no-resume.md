@@ -10,7 +10,7 @@ Group: scripts. Kind: broken promise. Rank: 3. State: fixed.
 
 **Fix.** If the census dies of a signal after the script was asked to stop, the script names the command itself.
 
-**Test.** `test_stopping_scripts.py::test_sigterm_before_a_census_has_its_handler_names_the_command_that_resumes`
+**Test.** `test_stopping_scripts.py::test_sigterm_while_a_census_inspects_its_input_ends_a_script_that_resumes`
 
 **Review.** A reviewer ran the first case again, and it passed. No other trigger was tried.
 

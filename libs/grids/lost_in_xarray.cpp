@@ -77,7 +77,7 @@ bool has_land_of_faces(const Plane& u, const Plane& v, int step) {
   return differing >= min_telling_cells && unexplained * 10 <= differing;
 }
 
-// bw.census marks the copy of a field that has forgotten how it was stored.
+// bw.census marks a field that has forgotten how it was stored.
 bool is_computed(const FileVariable& field) {
   return !field.info->text("blockwork_computed").empty();
 }

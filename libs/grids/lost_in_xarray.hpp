@@ -13,7 +13,7 @@ namespace bw::grids {
 void check_stagger_not_lost(const FileVariable& u, const FileVariable& v,
                             const CoordinatePair& cells, const ModelGrid& model);
 
-// Whether xarray has written it, or bw.census has copied it from a Dataset that changed it.
+// Whether xarray has written it, or bw.census has it from a Dataset that changed it.
 bool may_have_lost_land(const FileVariable& field);
 
 // xarray does not mask the land of packed ROMS output, and arithmetic then makes it a value.

@@ -1,5 +1,6 @@
 #include <nanobind/stl/map.h>
 #include <nanobind/stl/optional.h>
+#include <nanobind/stl/shared_ptr.h>
 #include <nanobind/stl/string.h>
 #include <nanobind/stl/unique_ptr.h>
 #include <nanobind/stl/variant.h>
@@ -100,6 +101,11 @@ void bind_table_reader(nb::module_& module) {
 
 void bind_census(nb::module_& module) {
   bind_table_reader(module);
+  nb::class_<bw::Output>(module, "Output")
+      .def("path", [](const bw::Output& self) { return nb::bytes(self.path().c_str()); })
+      .def(
+          "is_published", [](const bw::Output& self) { return self.is_published(self.summary()); },
+          nb::call_guard<Interruptible>());
   nb::class_<Census>(module, "Census")
       .def_static("declare", declare, nb::arg(), nb::arg().none(), nb::arg(), nb::arg(), nb::arg(),
                   nb::call_guard<Interruptible>())
@@ -129,7 +135,8 @@ void bind_census(nb::module_& module) {
              }
              return notes;
            })
-      .def("catalogs", catalogs_of);
+      .def("catalogs", catalogs_of)
+      .def("outputs", [](const Census& self) { return self.plan().outputs; });
   module.def("outcome_as_json", bw::detail::outcome_as_json);
   module.def("with_second_plan", [](Callback first, Callback second) {
     const bw::detail::SecondPlan plan([&] {

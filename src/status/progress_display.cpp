@@ -63,7 +63,7 @@ ProgressDisplay::ProgressDisplay(const detail::Plan& plan, const JobDir& dir)
 ProgressDisplay::Style ProgressDisplay::style_for(const detail::Plan& plan) {
   if (Handover::from_environment().pool) return Style::none;
   if (plan.on_progress) return Style::hook;
-  // Set only by bw.census, which reads the command's progress to show it in a notebook. It is off
+  // Set only by bench/long_records.py, which reads the command's progress to time it. It is off
   // because people cannot read it. It has no gain to measure, and no journal entry.
   if (std::getenv("BLOCKWORK_PROGRESS_AS_JSON") != nullptr) return Style::json;
   return isatty(STDERR_FILENO) != 0 ? Style::bar : Style::lines;

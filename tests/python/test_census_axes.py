@@ -111,12 +111,12 @@ def test_members_are_no_levels(census):
 def test_an_axis_that_nothing_marks_needs_an_option(census):
     records = sea().expand_dims(record=3)
     for stored in records, records.expand_dims(run=1, axis=1):
-        with pytest.raises(bw.BadInput, match="--leading time.*--leading depth"):
+        with pytest.raises(bw.BadInput, match="leading=.time.*leading=.depth"):
             census(stored)
     assert census(records, leading="time").snapshot.tolist() == [0, 1, 2]
     assert census(records, leading="depth").bottom.tolist() == [2]
     for levels in "depth", "n":
-        with pytest.raises(bw.BadInput, match="--leading time"):
+        with pytest.raises(bw.BadInput, match="leading=.time"):
             census(runs := sea().expand_dims({"run": 3, levels: 2}))
         assert census(runs, leading="time")[["snapshot", "bottom"]].values.tolist() == [[0, 1], [1, 1], [2, 1]]
 
@@ -198,7 +198,7 @@ def test_velocities_are_known_by_their_standard_names(census):
     mean_flow = {name: one.assign_attrs(standard_name="barotropic_" + one.standard_name)
                  for name, one in named("_a", "", -1).items()}
     assert_is_the_cyclone(census(xr.Dataset(mean_flow | named("_b", "", 1))))
-    with pytest.raises(bw.BadInput, match="give --u and --v"):
+    with pytest.raises(bw.BadInput, match="give u= and v="):
         census(xr.Dataset(named("_a", "", -1) | named("_b", "", 1)))
 
 
@@ -210,7 +210,7 @@ def test_all_known_units_are_converted_and_others_need_an_option(census):
     expected = census(sea())
     assert_same(census(stored(u=("cm/s", 100), v=("cm s-1", 100))), expected)
     assert_same(census(stored(u=("mm/s", 1000), v=("knots", 3600 / 1852))), expected)
-    with pytest.raises(bw.BadInput, match="'tenths' of 'u'.*--units"):
+    with pytest.raises(bw.BadInput, match="'tenths' of 'u'.*units="):
         census(unknown := stored(u=("tenths", 10), v=("tenths", 10)))
     assert_same(census(unknown, units="dm/s"), expected)
     dip = -np.exp(-(sea().lat - 35) ** 2 - (sea().lon - 38) ** 2) / 2

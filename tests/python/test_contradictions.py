@@ -75,7 +75,7 @@ def test_so_is_the_grid_file_of_another_region_beside_fields_with_plain_axes():
 
 def test_a_mask_that_changes_with_time_is_refused_with_heights_too():
     OCEAN.assign(adt=OCEAN.u.assign_attrs(units="m"), ice_free=(OCEAN.v > 0).astype("f4")).to_netcdf("ocean.nc")
-    with pytest.raises(bw.BadInput, match="give another --mask"):
+    with pytest.raises(bw.BadInput, match="give another mask="):
         census("ocean.nc", ssh="adt", mask="ice_free")
 
 
@@ -192,7 +192,7 @@ def test_x_before_y_is_known_under_other_names_too(x, y):
 
 
 def test_levels_are_not_taken_for_snapshots():
-    with pytest.raises(bw.BadInput, match="'step'.*--leading time"):
+    with pytest.raises(bw.BadInput, match="'step'.*leading=.time"):
         census(PLANE.expand_dims(step=2, axis=1))
 
 
@@ -278,7 +278,7 @@ def test_a_velocity_that_is_named_alone_does_not_get_the_partner_of_another():
     both.to_netcdf("both.nc")
     for source in both, "both.nc":
         for one in {"u": "ugos"}, {"v": "vgos"}:
-            with pytest.raises(bw.BadInput, match="give both --u and --v"):
+            with pytest.raises(bw.BadInput, match="give both u= and v="):
                 census(source, **one)
     expected = census(OCEAN).id.tolist()
     assert census(both, u="u").id.tolist() == census(OCEAN.rename(u="east"), u="east").id.tolist() == expected != []
@@ -293,7 +293,7 @@ def jets():
 def test_jets_that_were_clipped_are_water_if_land_is_marked():
     clipped = jets().clip(-1, 1)
     clipped.to_netcdf("clipped.nc")
-    with pytest.raises(bw.BadInput, match="--land-is-marked"):
+    with pytest.raises(bw.BadInput, match="land_is_marked=True"):
         census(clipped)
     expected = census(clipped.assign(sea=xr.ones_like(clipped.u.isel(time=0, drop=True))), mask="sea").id.tolist()
     for source in clipped, "clipped.nc":

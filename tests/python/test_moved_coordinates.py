@@ -189,7 +189,7 @@ def test_so_is_local_input_that_the_engine_does_not_read(form, day, scale):
         bw.reduce(sst, "mean", "x", processes=1)
 
 
-def test_so_is_a_remote_file_that_the_census_copies(tmp_path, script):
+def test_so_is_a_remote_file_that_the_census_reads(tmp_path, script):
     sea = currents()
     for name, first in ("a.nc", 0), ("b.nc", 1):
         sea.assign_coords(time=first + np.arange(8)).to_netcdf(name)

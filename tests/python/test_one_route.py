@@ -248,7 +248,7 @@ def test_a_merged_dataset_that_has_lost_its_stagger_is_refused(tmp_path):
     model.open().to_netcdf(tmp_path / "again.nc")
     for data in (model.open() * 1, xr.open_dataset(tmp_path / "again.nc"), model.open().isel(depthu=0, depthv=0) * 1,
                  model.open().isel(y=slice(None, None, -1)), model.open().isel(x=slice(None, None, 2))):
-        with pytest.raises(bw.BadInput, match='give stagger="after"'):
+        with pytest.raises(bw.BadInput, match='give .*stagger="after"'):
             census(data)
     assert_same(census(model.open() * 1, stagger="after"), census(model.paths), "computed")
 
@@ -257,7 +257,7 @@ def test_so_is_one_whose_fields_or_coordinates_were_computed(tmp_path):
     data = two_files(tmp_path, "2-D").open()
     moved = {name: (data[name].dims, data[name].values + 1, data[name].attrs) for name in ("nav_lon", "nav_lat")}
     for changed in data * 1, data.assign(uo=data.uo * 1), data.assign(vo=data.vo * 1), data.assign_coords(moved):
-        with pytest.raises(bw.BadInput, match='give stagger="after"'):
+        with pytest.raises(bw.BadInput, match='give .*stagger="after"'):
             census(changed)
 
 
@@ -273,7 +273,7 @@ def test_merged_stores_whose_grid_is_not_the_datasets_are_refused(tmp_path):
     stores = [f"{path}.zarr" for path in two_files(tmp_path, "2-D").paths]
     for store in stores:
         xr.open_dataset(store.removesuffix(".zarr")).to_zarr(store)
-    with pytest.raises(bw.BadInput, match="--stagger none.*its files read as.*--stagger after"):
+    with pytest.raises(bw.BadInput, match="stagger=.none.*its files read as.*stagger=.after"):
         census(xr.merge(map(xr.open_zarr, stores), compat="override"))
 
 
@@ -323,7 +323,7 @@ def test_arithmetic_on_land_that_xarray_has_not_masked_is_refused(tmp_path, name
 def test_a_stagger_is_missed_also_if_the_coordinates_were_computed(tmp_path):
     data = MERGED["nemo-mesh-alone"](tmp_path).open()
     for form in data * 1, data.assign(uo=data.uo * 1), MERGED["nemo"](tmp_path).open() * 1:
-        with pytest.raises(bw.BadInput, match='give stagger="after"'):
+        with pytest.raises(bw.BadInput, match='give .*stagger="after"'):
             census(form)
 
 
@@ -348,13 +348,13 @@ def test_merged_stores_are_refused_also_once_sliced_or_loaded(tmp_path):
         return xr.merge([xr.open_zarr(f"{path}.zarr") for path in model.paths], compat="override")
 
     for form in merged().isel(x=slice(50)), merged().load(), merged().load() * 1, merged().drop_encoding():
-        with pytest.raises(bw.BadInput, match='give stagger="after"'):
+        with pytest.raises(bw.BadInput, match='give .*stagger="after"'):
             census(form)
     assert_same(census(merged().load(), stagger="after"), census(model.paths), "loaded")
 
 
 def test_a_lazy_dataset_remembers_its_files_after_drop_encoding(tmp_path):
-    with pytest.raises(bw.BadInput, match='give stagger="after"'):
+    with pytest.raises(bw.BadInput, match='give .*stagger="after"'):
         census(two_files(tmp_path, "2-D").open(chunks={}).drop_encoding())
     for how in {}, {"chunks": {}}:
         with pytest.raises(bw.BadInput, match="does not mask the land of u"):

@@ -284,7 +284,7 @@ print("the end")""")
     assert (launcher.wait(), launcher.stdout) == (0, "the end\n"), launcher.stderr
 
 
-def test_a_census_of_a_copy_is_run_again_only_for_other_cells(jobs):
+def test_a_census_of_a_dataset_in_memory_is_resumed_only_with_the_same_cells(jobs):
     assert blockwork("synth 2,1,64,64 -o", jobs.folder / "ocean.nc").returncode == 0
     write(jobs, 'import xarray\nocean = xarray.open_dataset("ocean.nc")\n'
                 'ocean["u"].data = ocean["u"].values * float(open("gain").read())\n'
@@ -296,8 +296,11 @@ def test_a_census_of_a_copy_is_run_again_only_for_other_cells(jobs):
 
     (jobs.folder / "gain").write_text("2")
     assert (first := start(jobs, "--dir job")).wait() == 0, first.stderr
-    assert first.stdout == written_at("2") != (other := written_at("3")) == written_at("3")
-    assert written_at("3", "--from-start") != other
+    assert first.stdout == written_at("2")
+    (jobs.folder / "gain").write_text("3")
+    refused = blockwork("resume", jobs.folder / "job")
+    assert (refused.returncode, refused.stdout) == (2, "") and "holds a job with another" in refused.stderr
+    assert first.stdout == written_at("2") != written_at("2", "--from-start")
 
 
 @pytest.mark.parametrize("body", [

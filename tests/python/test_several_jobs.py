@@ -341,7 +341,7 @@ bw.census(synthetic=(2, 1, 64, 64), output="eddies.csv")
     wait_until(lambda: sum(node.process.poll() is not None for node in nodes) >= 2, "both holders to die")
     other = min(nodes, key=lambda node: node.process.poll() is not None)
     wait_until(lambda: (jobs.folder / "eddies.csv").exists(), "the third to see the job published")
-    notice = "saves its result; if it has ended there, resume it there"  # it may come before the second death
+    notice = "are gone; running the job again"
     deadline = time.monotonic() + 30  # a hang has no event; in other cases, a lost holder is named after 20 s
     wait_until(lambda: notice in other.stderr or time.monotonic() > deadline, "the third to speak")
     assert notice in other.stderr, f"it is silent after: {other.stderr}"
@@ -680,7 +680,7 @@ def test_another_machine_goes_on_if_the_first_dies_while_it_reads_the_catalog(jo
             return read(*arguments, **options)
 
         pandas.read_csv = read_csv
-        print(len(bw.census(synthetic=(2, 1, 128, 128))) > 0)
+        print(len(bw.census(synthetic=(2, 1, 128, 128), output="eddies.csv")) > 0)
         """)
     nodes = start_nodes(jobs, "abc")
     assert sorted(node.wait() for node in nodes) == [-9, 0, 0]

@@ -191,7 +191,7 @@ job.run()""")
 
 
 @pytest.mark.parametrize("on_nodes", [False, True])
-def test_sigterm_while_a_census_inspects_its_input_names_the_command_that_resumes(jobs, on_nodes):
+def test_sigterm_while_a_census_inspects_its_input_ends_a_script_that_resumes(jobs, on_nodes):
     write_with_gap(jobs, """
 def inspect_slowly(*arguments, plain=bw._eddies._census._input_of):
     pause()
@@ -203,9 +203,10 @@ print(len(bw.census(synthetic=(2, 1, 128, 128))) > 0)""")
     for launcher in launchers:
         paused_node(jobs, [launcher])
         launcher.process.terminate()
-    advice = list(map(advice_of, launchers))
+    assert {launcher.wait() for launcher in launchers} == {-signal.SIGTERM}  # as anywhere between two jobs
     (jobs.folder / "gap").unlink()
-    assert printed(jobs, *advice) == "True\n"
+    dirs = "ab" if on_nodes else jobs.folder.glob("blockwork-*")
+    assert printed(jobs, *(["resume", one] for one in dirs)) == "True\n"
 
 
 def test_sigterm_while_a_job_is_published_names_the_command_that_resumes(jobs):

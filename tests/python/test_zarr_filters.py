@@ -31,7 +31,7 @@ def test_filters_give_the_values_that_zarr_does(tmp_path, name, version):
 
 
 @pytest.mark.parametrize("encoding", [dict(dtype="f2"), dict(filters=[nc.LZMA()])], ids=["float16", "lzma"])
-def test_the_census_copies_what_only_xarray_can_read(tmp_path, encoding):
+def test_the_census_takes_what_only_xarray_can_read(tmp_path, encoding):
     y, x = np.mgrid[-5:5:0.25, -5:5:0.25]
     swirl = np.exp(-x * x - y * y)
     sea = xr.Dataset(dict(u=(("lat", "lon"), 0.01 - y * swirl), v=(("lat", "lon"), 0.01 + x * swirl)),

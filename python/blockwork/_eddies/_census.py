@@ -13,6 +13,7 @@ from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
 from .. import _engine
+from .._calls._library import LibraryCall
 from .._errors import BadInput
 from .._fingerprint import _identity
 from .._fingerprint._arguments import library_call, present_call
@@ -76,8 +77,11 @@ def census(files: "str | os.PathLike | Iterable[str | os.PathLike] | xarray.Data
         else:  # The first plan presumes that the files of a long record are alike.
             plan, result = _engine.with_second_plan(lambda: _run(source, own, options, reads_all_headers=False),
                                                     lambda: _run(source, own, options, reads_all_headers=True))
-    table = _catalogs.table_of([_catalogs.Catalog(*one) for one in plan.catalogs(result)],
-                               _census_keywords.cutoffs(own))
+    catalogs = [_catalogs.Catalog(*one) for one in plan.catalogs(result)]
+    for file in plan.outputs():
+        if all(file.path() != one.path for one in catalogs):  # those are checked as they are read
+            LibraryCall._refuse_if_replaced(file, os.fsdecode(file.path()))
+    table = _catalogs.table_of(catalogs, _census_keywords.cutoffs(own))
     outcome = json.loads(_engine.outcome_as_json(result)) | {"seconds": round(time.monotonic() - began, 3)}
     object.__setattr__(table, "attrs", {name: value for name, value in outcome.items() if name != "catalog"})
     return table
@@ -112,6 +116,7 @@ def _run(source: _census_input.CensusInput, own: dict[str, Any], options: dict[s
     # As in other calls, only the formats of the outputs count, since machines may have other folders.
     formats = {name: Path(own[name]).suffix for name in _census_keywords.OUTPUTS if isinstance(own.get(name), str)}
     job._identity += [*paths, *_options.as_words(dict(sorted((own | formats).items())))]
+    job.record_settings(call="census", options=" ".join(_options.as_words(own | dict.fromkeys(formats))))
     job._is_self_contained = not description or present_call().is_self_contained
     job._inputs = present_call().rereadable
     if description:
