@@ -35,12 +35,14 @@ These ran before the fixes, except for the last two rows. After each fault, all 
 | --- | --- |
 | A kill at every rename and link of the writer, as on NFS: 29 for CSV with NetCDF, and 23 for Parquet with Zarr. Each was followed by a resume, and again by a longer append | Each output was old or new, or in 3 places of each series was set aside, with the `mv` that puts it back. All ended right |
 | An I/O error at each of 23 such calls | Right, but for the one above |
-| In a bucket, a kill at each of 12 writes to Parquet and NetCDF, and at every fifth of about 145 to Zarr | Always old or new, and every resume was right. For Zarr, another append needed that resume, and the removal of the marker that it names |
+| In a bucket, a kill at each of 12 writes to Parquet and NetCDF, and at every fifth of about 145 to Zarr | Always old or new, and every resume was right. For Zarr, another append needed that resume, and the removal of each store's marker, as its refusals say |
 | 13 appends on three nodes, with one to three of them killed and started again; and 4 on a pool | Right |
 | 58 random records with gaps in time, two thresholds, `--gap`, `--measure` and a selection across the seam, appended in pieces with 121 kills asked for. Links, extremes and bridged tracks were computed from the labels in NumPy | Right. In the first 47, longitudes failed the check's own tolerance. Where that was traced, they differed by 1.6e-5 degrees, the rounding of a float in another convention. The other 11 were allowed 1e-4 |
 | Files with their own epochs, in three calendars and three formats | Right |
 | Two vortices across a bipolar cap, in NEMO's four layouts, with an append, a selection, a measure, links and tracks | Centres within 4 km, radii within 2%, and speeds within 0.2% of the truth |
 | `bw.census` of 21 Datasets that were in memory, lazy, packed, computed, renamed or changed in place, each appended twice | The rows of one run, and the extremes that xarray gives under `bw.open_labels` |
+
+After the fixes, the 23 I/O errors, the nodes and the pool were tried again, with 15 kills on a local disk, 7 in a bucket, and 7 random records. All were right.
 
 `bw.link`, `bw::TableReader`, the new seal and the outputs of the first release were checked only by reading, by their own tests, and through the trials above. Promise 145 was not checked.
 
