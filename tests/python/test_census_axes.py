@@ -236,7 +236,7 @@ def test_a_mirrored_grid_needs_to_say_where_its_velocities_point(tmp_path, colum
         return bw.census([tmp_path / "u.nc", tmp_path / "v.nc"], processes=1, threshold=-2e-11, **options)
 
     along_axes = [{"standard_name": f"sea_water_{axis}_velocity"} for axis in "xy"]
-    with pytest.raises(bw.BadInput, match=f"mirrored.*--components.*{components}"):
+    with pytest.raises(bw.BadInput, match=f"mirrored.*components.*{components}"):
         found(along_axes)
     assert_is_the_cyclone(found(along_axes, components=components))
     assert_is_the_cyclone(found([{"long_name": f"{way}ward current"} for way in ("east", "north")]))

@@ -3,8 +3,6 @@
 import contextlib
 import json
 import os
-import pathlib
-import re
 import shutil
 import signal
 import socket
@@ -13,7 +11,7 @@ import sys
 import time
 
 import pytest
-from harness import BLOCKWORK, blockwork, wait_until, words
+from harness import BLOCKWORK, blockwork, send_signal, wait_until, words
 from scripts import (LOCAL, PARTS, advice_of, paused_node, printed, start, start_etcd, start_nodes, stop_in_the_gap,
                      wait_until_reached, write, write_with_gap)
 
@@ -86,21 +84,15 @@ def test_nor_does_a_census_count_it_twice(jobs):
     write(jobs, 'bw.census(synthetic=(4000, 100, 256, 256), output="e.csv")')
     launcher = start(jobs, "--commit 1000000 --dir job")
     launcher.wait_for(lambda status: status["state"] == "running" and status["round"] > 0)
-    census, = map(int, pathlib.Path("/proc/{0}/task/{0}/children".format(launcher.process.pid)).read_text().split())
-    os.kill(census, signal.SIGSTOP)  # so that what it is sent can be seen
-    wait_until(lambda: "(stopped)" in pathlib.Path(f"/proc/{census}/status").read_text(), "the census to stop")
+    workers = [pid for machine in launcher.status()["machines"] for pid in machine["pids"][1:]]
+    send_signal(workers, signal.SIGSTOP)  # so that it cannot end meanwhile
     launcher.process.terminate()
-    wait_until(lambda: is_pending(census, signal.SIGTERM), "the request to be passed on")
-    launcher.process.send_signal(signal.SIGINT)
-    time.sleep(0.5)  # it would have been passed on by now
-    is_told_to_quit = is_pending(census, signal.SIGINT)
-    os.kill(census, signal.SIGCONT)
+    wait_until(lambda: "saving before" in launcher.stderr, "the signal to be seen")
+    subprocess.run(["sh", "-c", f"kill -INT {launcher.process.pid}"], check=True)
+    time.sleep(0.5)  # a second request would have ended it by now
+    is_told_to_quit = launcher.process.poll() is not None
+    send_signal(workers, signal.SIGCONT)
     assert not is_told_to_quit and advice_of(launcher)
-
-
-def is_pending(pid, number):
-    mask = re.search(r"ShdPnd:\s*(\w+)", pathlib.Path(f"/proc/{pid}/status").read_text())[1]
-    return int(mask, 16) >> (number - 1) & 1
 
 
 def test_stores_that_nobody_asked_for_go_when_the_script_has_ended_well(jobs):
@@ -200,10 +192,8 @@ bw._eddies._census._input_of = inspect_slowly
 held("never")
 print(len(bw.census(synthetic=(2, 1, 128, 128))) > 0)""")
     launchers = start_nodes(jobs) if on_nodes else [start(jobs)]
-    for launcher in launchers:
-        paused_node(jobs, [launcher])
-        launcher.process.terminate()
-    assert {launcher.wait() for launcher in launchers} == {-signal.SIGTERM}  # as anywhere between two jobs
+    stop_in_the_gap(jobs, launchers)
+    assert paused_node(jobs, launchers).wait() == -signal.SIGTERM  # as anywhere between two jobs
     (jobs.folder / "gap").unlink()
     dirs = "ab" if on_nodes else jobs.folder.glob("blockwork-*")
     assert printed(jobs, *(["resume", one] for one in dirs)) == "True\n"
