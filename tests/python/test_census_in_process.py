@@ -194,3 +194,20 @@ def test_all_that_decides_the_catalog_is_in_the_fingerprint(monkeypatch):
     assert len(set(found)) == len(found) and all(is_closed for _, is_closed in found)
     own = lazy.assign(u=lazy.u.copy(data=lazy.u.data.map_blocks(lambda cells: cells)))
     assert [identity(own, self_contained=word)[1] for word in (False, True)] == [False, True]
+
+
+def test_workers_refuse_a_padded_snapshot_but_not_a_block_of_land():
+    sea = ocean().chunk(day=1)
+    assert len(census(sea.assign(v=sea.v.where(sea.lat > 12)), blocks=(2, 1, 4, 1))) > 0
+    with pytest.raises(bw.BadInput, match="snapshot 2 has values of u but none of v"):
+        census(sea.assign(v=sea.v.isel(day=[0, 1, 3])), blocks=(2, 1, 4, 1))
+
+
+def test_a_second_plan_gives_its_catalog_in_memory(capfd):
+    sea = ocean().isel(level=0, lon=slice(20), day=[0, 1, 2, 3] * 50)
+    sea["day"] = pd.date_range("2020-01-01", periods=200)
+    for day in range(200):
+        sea.isel(day=[day]).to_netcdf(f"{day:03}.nc", encoding={
+            "day": {"units": "days since 2020-01-01"}, "u": {"chunksizes": (1, 7 if day == 77 else 40, 20)}})
+    pd.testing.assert_frame_equal(census("???.nc"), census(sea))
+    assert "reading the header of every file" in capfd.readouterr().err
