@@ -40,6 +40,9 @@ Whether a changed variable still fits its old packing must be decided for the wh
 Without `output`, the columns are gathered with the job's result, so no machine needs a shared scratch file.
 We guessed that full precision would harm nobody. But the last bit of `area` depends on the blocks, and 0.3% of the rows of a real record then differed between its NetCDF and its Zarr. The CSV's nine digits had hidden that, so the columns are rounded likewise.
 
+The dates were at first looked up in the script's own plan. But a long record may turn to a [second plan](inspecting-late.md), and the first has only presumed its dates: a test with one file an hour late got the wrong hour.
+So the words of a column now travel with its values. A machine that was not given the second plan's result also used to exit, which would now have ended the script.
+
 An `output` of over 10 million rows comes back as a DataFrame of Dask. An xarray Dataset was the other option, but its `len` counts columns, and an old script would have printed a wrong number without any error.
 
 `bw.open_labels` gives a repeated column -1, and not the label of the column that it repeats. A picture would look better with the label, but `bw.measure` would count those cells twice.

@@ -306,9 +306,7 @@ void run(const Request& request, bw::RunOptions options, Headers headers) {
   const PlannedCensus census(request, options, headers);
   census.complete(options);
   const bw::detail::Running running(census.plan());
-  bw::detail::or_exit<bw::Result>([&] {
-    return bw::detail::launch(census.plan(), options, std::bind_front(&Census::finish, &census));
-  });
+  bw::detail::launch(census.plan(), options, std::bind_front(&Census::finish, &census));
 }
 
 }  // namespace

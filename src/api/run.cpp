@@ -194,12 +194,14 @@ Result detail::launch(const Plan& plan, const RunOptions& options, const Finish&
   options.warn_of_misspellings();
   if (options.command.empty()) StopSignals::forget();  // a notebook's next cell is a new request
   leave_to_pool_if_asked(plan, options);
+  if (const Launch& second =
+          launch_of_second_plan()) {  // The first plan's launch goes on from here.
+    check_outputs(plan, options);
+    return second(plan, options, finish).value_or(Result());
+  }
   std::optional<Result> result;
   try {
-    if (const Launch& second = launch_of_second_plan()) {
-      check_outputs(plan, options);
-      result = second(plan, options, finish);
-    } else if (options.check) {
+    if (options.check) {
       check_outputs(plan, options);
       result = check_job(plan, options);
       write_output(*result, finish, options);

@@ -204,10 +204,10 @@ def test_workers_refuse_a_padded_snapshot_but_not_a_block_of_land():
 
 
 def test_a_second_plan_gives_its_catalog_in_memory(capfd):
-    sea = ocean().isel(level=0, lon=slice(20), day=[0, 1, 2, 3] * 50)
-    sea["day"] = pd.date_range("2020-01-01", periods=200)
-    for day in range(200):
-        sea.isel(day=[day]).to_netcdf(f"{day:03}.nc", encoding={
-            "day": {"units": "days since 2020-01-01"}, "u": {"chunksizes": (1, 7 if day == 77 else 40, 20)}})
+    sea = ocean().isel(lon=slice(20), day=[0, 1, 2, 3] * 20)
+    hours = 24. * np.arange(80) + (np.arange(80) == 29)  # which the files around that one do not suggest
+    sea["day"] = "day", hours, {"units": "hours since 2020-01-01"}
+    for day in range(80):
+        sea.isel(day=[day]).to_netcdf(f"{day:03}.nc")
     pd.testing.assert_frame_equal(census("???.nc"), census(sea))
     assert "reading the header of every file" in capfd.readouterr().err

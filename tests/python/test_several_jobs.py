@@ -373,6 +373,21 @@ os.write(stdout, b"%d" % len(bw.census(synthetic=(2, 1, 64, 64), output="eddies.
     assert int(nodes[0].stdout + nodes[1].stdout) == len((jobs.folder / "eddies.csv").read_text().splitlines()) - 1
 
 
+def test_all_machines_go_on_after_a_census_that_has_needed_its_second_plan(jobs):
+    assert blockwork("synth 80,1,32,32 -o", jobs.folder / "all.nc").returncode == 0
+    sea, hours = xr.load_dataset(jobs.folder / "all.nc"), [24. * day + (day == 29) for day in range(80)]
+    sea["time"] = "time", hours, {"units": "hours since 2020-01-01"}
+    for day in range(80):
+        sea.isel(time=[day]).to_netcdf(jobs.folder / f"{day:02}.nc")
+    (jobs.folder / "analysis.py").write_text("""
+import blockwork as bw
+print(len({len(bw.census(files, min_cells=1)) for files in ("??.nc", "all.nc")}))
+""")
+    nodes = start_nodes(jobs, "ab")
+    assert [node.wait() for node in nodes] == [0, 0] and nodes[0].stdout + nodes[1].stdout == "1\n"
+    assert [node.stderr.count("cells on a rectilinear grid") for node in nodes] == [3, 3]
+
+
 def test_a_death_between_two_jobs_does_not_leave_the_second_waiting_for_a_store(jobs):
     (jobs.folder / "analysis.py").write_text("""
 import os, pathlib, time, blockwork as bw

@@ -63,8 +63,8 @@ def _from_columns(catalog: Catalog) -> "pandas.DataFrame":
         values = cells.view(dtype)
         if name == "polarity":
             columns[name] = pandas.Categorical(values).rename_categories(words)
-        elif words:
-            columns[name] = _as_dates(np.array(list(words.values()), object))[values]
+        elif name == "date":
+            columns[name] = _as_dates(np.array(list(words.values()), object))[np.searchsorted(list(words), values)]
         else:
             columns[name] = values.astype(np.int64 if name in _INTEGERS else float, copy=False)
     return pandas.DataFrame(columns, copy=False)
