@@ -3,7 +3,7 @@
 ## The problem
 
 `bw.census` started `blockwork census` and read its JSON and its CSV. A Dataset that was not exactly some files was first copied to `$TMPDIR`, by one core.
-We knew that this was wrong from its bugs. Over twenty pages in [bugs/](bugs/README.md) concern the copy, the scratch catalog or the second process: signals that had to be passed on,
+We knew that this was wrong from its bugs. Many pages in [bugs/](bugs/README.md) concern the copy, the scratch catalog or the second process: signals that had to be passed on,
 a directory that had to be handed over, and a watcher that served only the copy. On separate machines a Dataset in memory was refused, and a slice larger than the disk could not be used at all.
 
 ## How the plan gets into a Python job
@@ -42,6 +42,8 @@ We guessed that full precision would harm nobody. But the last bit of `area` dep
 
 The dates were at first looked up in the script's own plan. But a long record may turn to a [second plan](inspecting-late.md), and the first has only presumed its dates: a test with one file an hour late got the wrong hour.
 So the words of a column now travel with its values. A machine that was not given the second plan's result also used to exit, which would now have ended the script.
+
+The catalog's `attrs` hold the seconds of its run, so a later job whose callbacks used the catalog could not be resumed. A fingerprint now leaves those out.
 
 An `output` of over 10 million rows comes back as a DataFrame of Dask. An xarray Dataset was the other option, but its `len` counts columns, and an old script would have printed a wrong number without any error.
 

@@ -109,6 +109,17 @@ def without_remarks(attrs: Mapping[Any, Any]) -> "Lookup":
     return Lookup((name, value) for name, value in attrs.items() if not _is_remark(name, value))
 
 
+def _without_outcome(value: Any) -> Any:
+    """A census's catalog, and whatever pandas derives from it, says in its `attrs` how that run went."""
+    if _package(value) != "pandas" or not {"eddies", "blocks_moved"} <= set(getattr(value, "_attrs", None) or ()):
+        return value
+    of_run = {"blocks_moved", "commits", "input", "merges", "read_seconds", "recoveries", "schedules", "seconds",
+              "spilled_bytes"}
+    table = value.copy(deep=False)
+    table.attrs = {name: one for name, one in value.attrs.items() if name not in of_run}
+    return table
+
+
 def labels_of(source: Any) -> Any:
     """All that counts of an array or a Dataset but its cells."""
     if hasattr(type(source), "data_vars"):
@@ -699,7 +710,7 @@ class Digest:
 
     def _parts_of_pickle(self, value: Any) -> Iterable[Any]:
         try:
-            recipe = value.__reduce_ex__(4)
+            recipe = _without_outcome(value).__reduce_ex__(4)
         except Exception:  # it cannot be pickled, which its class may say with any exception
             if isinstance(value, re.Pattern):
                 return [value.pattern, value.flags]
