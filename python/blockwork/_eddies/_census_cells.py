@@ -188,7 +188,7 @@ class Lazy(Cells):
         self.form.refuse_unknown_land(values)
         self.on_read(lower, values)
         try:
-            return np.require(self.form.pack(values), self.form.dtype, "CAE")
+            return np.ascontiguousarray(self.form.pack(values))
         except NotAsStored:
             raise BadInput(f"{self.name} no longer fits its packing, so it has changed while it was being read: open "
                            "it again, and start a new job") from None
