@@ -380,3 +380,18 @@ def test_a_mean_of_means_is_refused_even_in_kelvin():
         bw.apply(lambda t: t.mean("time"), kelvin, combine=lambda a, b: (a + b) / 2, blocks={"time": 3}, processes=2)
     total = bw.apply(lambda t: t.sum("time"), kelvin, combine="sum", blocks={"time": 3}, processes=2)
     np.testing.assert_allclose(total, values.sum(0), rtol=1e-5)
+
+
+def test_a_sum_that_one_gap_makes_nan_does_not_lose_the_block():
+    sst = ocean().sst.fillna(0)
+    sst[17, 0, 0] = np.nan
+    with pytest.raises(bw.BadInput, match="combine=operator.add"):
+        bw.apply(lambda s: s.dot(s, dim="time"), sst, combine="sum", blocks={"time": 5}, processes=2)
+    result = bw.apply(lambda s: s.dot(s, dim="time"), sst, combine=operator.add, blocks={"time": 5}, processes=2)
+    xr.testing.assert_allclose(result, sst.dot(sst, dim="time"))
+
+
+def test_a_mask_without_time_is_not_counted_once_for_each_block():
+    data = ocean()[["sst"]].assign(mask=(ocean().lat == 10) & (ocean().lon == 0))
+    with pytest.raises(bw.BadInput, match="parts along time"):
+        bw.apply(lambda block: block.sum(), data, combine="sum", blocks=BLOCKS, processes=2)

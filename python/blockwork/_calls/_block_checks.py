@@ -11,7 +11,7 @@ from .._writing._dataset_output import Box, Lengths
 from . import _depth_check
 from ._combining import Combination
 from ._dataset_call import is_real, slices_in
-from ._operands import Cutout
+from ._operands import LONE, Cutout
 from ._result_layout import ResultLayout
 from ._returned_block import Returned
 from ._trial import BlockFunction, Trial
@@ -87,9 +87,28 @@ class BlockChecks:
                     self._check_combine(self._held, box, long[place % len(long)], result)
                 elif place % _BLOCKS_PER_MERGE_CHECK == 0:
                     self._check_combine(self._held, box, long[place // _BLOCKS_PER_MERGE_CHECK % len(long)])
+                for dim in long if self._combination.how in ("sum", "min", "max") else ():
+                    if self._is_ambiguous(result, box, dim):
+                        self._check_combine(self._held, box, dim, result)
             return result
         finally:
             self._held = Cutout({}, {})
+
+    def _is_ambiguous(self, result: Returned, box: Box, dim: Hashable) -> bool:
+        """The merge skips a NaN, but `xr.dot` makes one of a single gap, and all of the block's terms would be lost.
+        And the sum of a Dataset has a variable that never had `dim`, which would count once for each block."""
+        sources, data = self._operands.sources, result.data()
+        if self._combination.how == "sum" and any(
+                name in data and name != LONE and dim not in one.dims + data[name].dims
+                for (_, name), one in sources.items()):
+            return True
+        # Along a dimension of the function's own, NaN is the usual result for an empty group.
+        has_nan = any(one.dtype.kind in "fc" and set(one.dims) <= self._operands.sizes.keys() - {dim}
+                      and np.isnan(one.values).any() for one in data.values())
+        return has_nan and any(
+            np.diff(np.isnan(self._held.arrays[key][slices_in(self._held.box, box, one.dims)]),
+                    axis=one.dims.index(dim)).any()
+            for key, one in sources.items() if one.dtype.kind == "f" and dim in one.dims)
 
     def _cutout_with(self, wide: Box) -> Cutout:
         is_held = all(along.start >= self._held.box[dim].start and along.stop <= self._held.box[dim].stop
@@ -162,7 +181,7 @@ class BlockChecks:
         if self._parts_differ(Cutout(wide, doubles), box, dim, None):
             raise BadInput(f"`combine` does not make the result of a block from those of its parts along {dim}, so the "
                            f"answer depends on the blocks: give whole={dim!r}. For a mean with weights or groups, "
-                           "combine a sum and a count")
+                           "combine a sum and a count; for a sum that does not skip NaN, give combine=operator.add")
 
     def _parts_differ(self, cutout: Cutout, box: Box, dim: Hashable, whole: Returned | None) -> bool:
         """The two parts are unequal, or the mean of their means would be right."""
