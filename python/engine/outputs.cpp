@@ -8,6 +8,7 @@
 #include <nanobind/stl/tuple.h>
 #include <nanobind/stl/vector.h>
 
+#include <blockwork/detail/appending.hpp>
 #include <blockwork/io/excerpt.hpp>
 #include <blockwork/io/field.hpp>
 #include <blockwork/io/table.hpp>
@@ -154,6 +155,10 @@ void bind_field(nb::module_& module) {
              field.shaped_variable(name, dimensions, chunk, converted(attributes));
            })
       .def("may_replace_input", &Field::may_replace_input)
+      .def("succeed",
+           [](Field& field, const std::string& stamp, const std::string& note) {
+             bw::detail::set_succession(*field.output(), {note, stamp});
+           })
       .def("along_loop", &Field::along_loop)
       .def("is_published",
            [](const Field& field) {
@@ -191,6 +196,12 @@ bool is_as_published(const std::string& path, int held, const nb::bytes& summary
   return bw::io::is_as_published(path, held, copy);
 }
 
+std::string stamp_of_earlier_output(const std::string& path) {
+  const Interruptible interruptible;
+  const nb::gil_scoped_release waiting;
+  return bw::detail::find_earlier_output(path).stamp;
+}
+
 void bind_whole_file(nb::module_& module) {
   nb::class_<bw::WholeFile>(module, "WholeFile")
       .def(
@@ -216,6 +227,7 @@ void bind_outputs(nb::module_& module, nb::class_<Job>& job_class) {
   bind_table(module);
   bind_field(module);
   bind_whole_file(module);
+  module.def("stamp_of_earlier_output", stamp_of_earlier_output);
   module.def("read_excerpt", read_excerpt);
   module.def("is_as_published", is_as_published);
   job_class.def("set_provenance",

@@ -153,8 +153,8 @@ void FieldFile::check_size(const ArrayDescription& coordinate) const {
 // Chunks of one position let a later job go on from any of them.
 void FieldFile::set_succession(detail::Succession succession) {
   StagedOutput::set_succession(std::move(succession));
-  if (!destination_.succession().replaced_stamp) return;
-  BW_REQUIRE(is_on_grid() && std::ssize(in_file(0, cells_)) == cells_.size());
+  if (!destination_.succession().replaced_stamp || !is_on_grid()) return;
+  BW_REQUIRE(std::ssize(in_file(0, cells_)) == cells_.size());
   Coords shape = destination_.succession().kept > 0
                      ? EarlierArrays(destination_).chunk_shape(variables_.at(0).name)
                      : chunks_.chunk_shape();

@@ -17,6 +17,7 @@ from .._plans._block import Block
 from .._reading._lazy import sharing_reads
 from .._writing import _outputs
 from .._writing._dataset_output import Box, DatasetOutput, encoded
+from ._appending import Succession
 from ._compute_blocks import ComputeBlocks
 from ._dataset_call import (DatasetCall, UnbroadcastFields, check_fits_in_script, identity_of, is_large_coordinate,
                             is_real, slices_in)
@@ -40,12 +41,12 @@ def _fields_of(arrays: Mapping[Hashable, Any]) -> UnbroadcastFields:
 
 
 class Computation:
-    """`named` has exact lengths of chunks. With `replaces_input`, the output is among the files that are read."""
+    """`named` has exact lengths of chunks. With a `succession`, the output may be among the files that are read."""
 
     def __init__(self, dataset: Any, named: dict[Hashable, int], encoding: Mapping[Hashable, Any],
-                 options: Mapping[str, Any], replaces_input: bool = False) -> None:
+                 options: Mapping[str, Any], succession: Succession | None = None) -> None:
         self._dataset, self._named, self._encoding, self._options = dataset, named, encoding, options
-        self._replaces_input, self._original = replaces_input, dataset
+        self._succession, self._original = succession, dataset
         own = [name for name, one in dataset.variables.items() if _is_for_blocks(one, name in dataset.coords)]
         # Zarr may list a store's arrays in another order on each machine.
         self._arrays = {name: dataset[name] for name in sorted(
@@ -80,7 +81,7 @@ class Computation:
         copy = output.with_name(f".{output.name}.before-rechunking.zarr")
         options = {name: value for name, value in self._options.items() if name not in ("dir", "json")}
         second = Computation(Computation(self._dataset, {}, {}, options).run(copy), self._blocks.chunks, self._encoding,
-                             self._options, self._replaces_input)
+                             self._options, self._succession)
         second._blocks.repeats = 1  # with versions of xarray that the engine does not read for, it is no better
         second._original = self._dataset
         written = second.run(output)
@@ -135,8 +136,9 @@ class Computation:
             np.zeros((), _sources.type_of(one)), one.shape)) for name, one in self._arrays.items()}
         output = DatasetOutput(path, self._call.job.grid, dict(dataset.sizes), divided, samples, self._frame.variables,
                                set(dataset.coords), dataset.attrs, self._blocks.chunks, self._encoding)
-        if self._replaces_input:
+        if self._succession:
             output.file.may_replace_input()
+            output.file.succeed(*self._succession)
 
         def chunks_of(state: None, block: Block) -> Iterator[tuple]:
             return itertools.chain(*(output.chunks_of(name, *part) for name, part in self._evaluate(block).items()))

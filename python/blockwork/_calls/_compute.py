@@ -12,6 +12,7 @@ from . import _appending
 from ._computation import Computation
 from ._compute_blocks import named_chunks
 from ._dataset_call import as_dask
+from ._matching import Fields
 
 _CHUNK_KEYS = "chunks", "chunksizes"
 _COMPRESSION_KEYS = "zlib", "complevel", "shuffle"  # every output is compressed anyway
@@ -32,7 +33,8 @@ def compute(lazy: Any, output: str | os.PathLike | None = None, chunks: Mapping[
         chunks: exact lengths of the output's chunks, with -1 for all of a dimension. As in xarray, the other
             dimensions keep their chunks of Dask, or are whole; unless a chunk would then be too large for `memory`.
         append_dim: the dimension along which `lazy` follows what an earlier call wrote to `output`. The output keeps
-            its chunks and its encoding. It is written anew, so that it changes completely or not at all.
+            its chunks and its encoding. It is written anew, so that it changes completely or not at all. The dimension
+            needs a coordinate, by which an append that has been made already is known.
         encoding: for each variable's name, some of `dtype`, `scale_factor`, `add_offset`, `_FillValue` and `chunks`,
             as in xarray; and for a coordinate of dates, `units` and `calendar`. A DataArray needs no name here.
             Every output is compressed, so `zlib`, `complevel` and `shuffle` change nothing.
@@ -70,16 +72,20 @@ def compute(lazy: Any, output: str | os.PathLike | None = None, chunks: Mapping[
 
 def _compute_dataset(dataset: Any, output: Any, chunks: Any, append_dim: Hashable | None,
                      encoding: Mapping[Hashable, Any], options: Mapping[str, Any]) -> Any:
-    if append_dim is not None and (earlier := _appending.earlier_output(output, dataset, append_dim)) is not None:
+    named = named_chunks(chunks, dict(dataset.sizes))
+    encoding = _checked_encoding(encoding, dataset, named)
+    if append_dim is None:
+        return Computation(dataset, named, encoding, options).run(output)
+    Fields.check_output(output)
+    if (succession := _appending.succession_of(output, dataset, append_dim)).stamp:
+        dataset = _appending.with_stored_labels(dataset, encoding)
+        earlier = _appending.earlier_output(output, dataset, append_dim)
+        encoding = _appending.encoding_of(earlier, encoding, output)
         if _appending.holds_already(earlier, dataset, append_dim, output):
             return as_dask(earlier)
-        dataset = _appending.joined(earlier, dataset, append_dim)
-        chunks = chunks or _appending.chunks_of(earlier)
-        named = named_chunks(chunks, dict(dataset.sizes))
-        packings = _appending.encoding_of(earlier) | _checked_encoding(encoding, dataset, {})
-        return Computation(dataset, named, packings, options, replaces_input=True).run(output)
-    named = named_chunks(chunks, dict(dataset.sizes))
-    return Computation(dataset, named, _checked_encoding(encoding, dataset, named), options).run(output)
+        dataset = _appending.joined(_appending.unpacked_exactly(earlier, dataset, output), dataset, append_dim)
+        named = named_chunks(chunks or _appending.chunks_of(earlier), dict(dataset.sizes))
+    return Computation(dataset, named, encoding, options, succession).run(output)
 
 
 def _checked_encoding(encoding: Mapping[Hashable, Any], dataset: Any,

@@ -236,7 +236,8 @@ class Fields(Mapping[str, Any]):
                 return [boundaries[field.dims.index(dim)] for dim in self.dims]
         return []
 
-    def check_output(self, path: Any) -> None:
+    @staticmethod
+    def check_output(path: Any) -> None:
         if not isinstance(path, (str, os.PathLike)) or not os.fspath(path).rstrip("/").endswith((".nc", ".zarr")):
             raise BadInput(f"`output` must be a path that ends in .zarr or .nc, and not {path!r}")
         target = os.path.realpath(_outputs.absolute(path))

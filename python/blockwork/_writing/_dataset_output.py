@@ -11,7 +11,7 @@ import numpy as np
 from .. import _engine
 from .._plans._grid import Grid
 from . import _outputs
-from ._encoding import Encoding
+from ._encoding import KEYS, Encoding
 
 Box = Mapping[Hashable, range]  # the cells along each of some dimensions
 Lengths = dict[Hashable, int]
@@ -69,7 +69,8 @@ class DatasetOutput:
     def __init__(self, path: str | os.PathLike, grid: Grid, sizes: Lengths, lengths: Lengths,
                  samples: Mapping[Hashable, Any], given: Mapping[Hashable, Any], coords: Collection[Hashable],
                  attrs: Mapping[str, Any], chunks: Lengths, encoding: Mapping[Hashable, Any] = {}) -> None:
-        self._sizes, self.samples, self._given, self._packed = sizes, dict(samples), list(given), set(encoding)
+        self._sizes, self.samples, self._given = sizes, dict(samples), list(given)
+        self._packed = {name for name, own in encoding.items() if any(own.get(key) is not None for key in KEYS[1:])}
         self._encodings = {name: Encoding(name, sample, encoding.get(name, {})) for name, sample in samples.items()}
         self._numbers = {name: number for number, name in enumerate(samples)}
         self._chunks = {name: _chunk_of({dim: lengths.get(dim, sizes[dim]) for dim in sample.dims}, lengths, chunks)

@@ -1,0 +1,90 @@
+"""bw.compute(append_dim=) replaces a record that may be the only copy, so no earlier value may change or vanish."""
+
+import signal
+import sys
+
+import blockwork as bw
+import numpy as np
+import pytest
+import xarray as xr
+from test_several_jobs import BLOCKWORK
+
+OUTPUTS = "out.zarr", "out.nc"
+
+
+@pytest.fixture(autouse=True)
+def in_a_folder_of_its_own(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+
+
+def record(start="2001", **dates):
+    return xr.DataArray(np.random.default_rng(0).normal(15, 5, (12, 40)), name="sst", coords=dict(
+        time=xr.date_range(start, periods=12, freq="7min", **dates), lat=np.arange(40) / 10))
+
+
+def append(part, output="out.nc", **arguments):
+    return bw.compute(part, output, append_dim="time", processes=1, **arguments)
+
+
+def stored(output="out.nc", **decoding):
+    return xr.load_dataset(output, **decoding).sst
+
+
+@pytest.mark.parametrize("field, encoding", [
+    (record(use_cftime=True), None),
+    (record("1500", unit="s"), None),
+    (record().rename(time="date").swap_dims(date="time"), None),
+    (record().where(lambda sst: sst > 12, -999).assign_attrs(missing_value=-999.), None),
+    (record(), dict(sst=dict(dtype="i4", scale_factor=np.float32(1e-7), _FillValue=-1))),
+    (record().astype(int) + 2**60, dict(sst=dict(_FillValue=-1))),
+    (record(), dict(time=dict(units="days since 1990-01-01", dtype="f8"), lat=dict(dtype="f4")))],
+    ids=["cftime", "seconds", "no index", "not decoded", "float32 scale", "large integers", "rounded labels"])
+def test_parts_make_the_file_that_the_whole_would_although_one_is_given_again(field, encoding):
+    for part in field[:7], field[7:], field[10:11]:
+        append(part, encoding=encoding)
+    bw.compute(field, "whole.nc", encoding=encoding, processes=1)
+    xr.testing.assert_identical(stored(decode_cf=False), stored("whole.nc", decode_cf=False))
+
+
+def test_what_would_change_the_earlier_values_is_refused():
+    append(earlier := record())
+    later = record("2002")
+    for part, encoding, message in [(record("2002", calendar="noleap"), None, "noleap calendar"),
+                                    (later.assign_coords(time=list("abcdefghijkl")), None, "the new one text"),
+                                    (later, dict(dtype="f4"), "has the dtype float64"),
+                                    (later, dict(scale_factor=0.5), "has the scale_factor None"),
+                                    (later.drop_vars("time"), None, "time has no coordinate")]:
+        with pytest.raises(bw.BadInput, match=message):
+            append(part, encoding=encoding)
+    xr.testing.assert_equal(stored(), earlier)
+
+
+@pytest.mark.parametrize("output", OUTPUTS)
+def test_a_record_that_another_job_has_begun_meanwhile_is_not_replaced(monkeypatch, output):
+    def after_the_other(job, *arguments):
+        monkeypatch.setattr(bw.Job, "run", run)
+        append(record(), output)
+        return run(job, *arguments)
+
+    run = bw.Job.run
+    monkeypatch.setattr(bw.Job, "run", after_the_other)
+    with pytest.raises(bw.JobFailed, match="another job or program has changed it"):
+        append(record("2002"), output)
+    xr.testing.assert_equal(stored(output), record())
+
+
+@pytest.mark.parametrize("output", OUTPUTS)
+def test_a_record_that_a_dead_job_had_set_aside_is_not_begun_anew(jobs, script, output):
+    append(record()[:7], output)
+    record()[7:].to_netcdf("new.nc")
+    path = script(f"""
+        import blockwork as bw, xarray as xr
+        bw.compute(xr.load_dataarray("new.nc"), "{output}", append_dim="time", processes=1)
+    """)
+    killed = jobs.spawn(["env", f"LD_PRELOAD={BLOCKWORK.parent / 'libdraft_faults.so'}", "DRAFT_NO_EXCHANGE=1",
+                         "DRAFT_DIE_IF_VACANT=1", sys.executable, path], jobs.folder / "job", cwd=path.parent)
+    assert killed.wait() == -signal.SIGKILL
+    with pytest.raises(bw.BadInput, match="put it back: mv") as error:
+        append(record()[7:], output)
+    (path.parent / str(error.value).split("'")[1]).rename(output)
+    xr.testing.assert_equal(append(record()[7:], output), record())
