@@ -88,3 +88,10 @@ def test_a_record_that_a_dead_job_had_set_aside_is_not_begun_anew(jobs, script, 
         append(record()[7:], output)
     (path.parent / str(error.value).split("'")[1]).rename(output)
     xr.testing.assert_equal(append(record()[7:], output), record())
+
+
+@pytest.mark.parametrize("output", OUTPUTS)
+def test_in_a_bucket(s3, output):
+    for part in record()[:7], record()[7:], record()[:7]:
+        result = append(part, f"s3://bucket/{output}")
+    xr.testing.assert_equal(result, record())
