@@ -54,7 +54,8 @@ class Application:
         windows = _even_blocks.dimension_of_windows(
             counts, set(counts) - set(periodic) - set(lacking[1:] if callable(self._combine) else ()))
         grid = _even_blocks.grid_of(fields.sizes, self._lengths, windows, windows in lacking, division.run_options)
-        call = DatasetCall("apply", fields, self._operands.sources.values(), windows, grid, division.options)
+        call = DatasetCall("apply", fields, self._operands.sources.values(), windows, grid, division.options,
+                           only_write=not self._is_gathered and not self._layout.merged)
         if windows in lacking and not self._operands.depth and all(
                 self._lengths[dim] >= min(length, fields.sizes[dim]) for dim, length in division.input_chunks.items()):
             call.job.placement_hints(stripe=1)  # so that all workers share a short last window; blocks share no chunks

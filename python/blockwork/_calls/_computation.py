@@ -68,7 +68,7 @@ class Computation:
                  "across them. It is quicker to compute into an output without `chunks`, and then to rechunk that")
         self._frame = self._fields.in_memory(self._dataset.drop_vars(list(self._arrays)))
         self._call = DatasetCall("compute", self._fields, self._arrays.values(), *self._blocks.grid(),
-                                 self._blocks.options)
+                                 self._blocks.options, only_write=output is not None)
         self._call.job._other_inputs.append(self._original)
         self._call.job.record_settings(chunks=self._named)
         self._derived = repr(list(self._arrays)), identity_of(self._frame.variables)

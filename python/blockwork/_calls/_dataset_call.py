@@ -20,6 +20,7 @@ from .._writing import _outputs, _read_back
 from .._writing._dataset_output import Box, DatasetOutput
 from . import _matching
 from ._library import LibraryCall
+from ._long_records import MIN_WINDOWS, cuts_of
 
 
 def is_real(variable: Any) -> bool:
@@ -113,11 +114,16 @@ class DatasetCall(LibraryCall):
     """Its blocks read `sources` themselves, and the job's grid has only the dimensions that they divide.
 
     Its steps take the library's own functions, which the fingerprint covers by the arguments of the call. Unlike those
-    of `Job`, they therefore leave the job closed.
+    of `Job`, they therefore leave the job closed. If the blocks `only_write` their own results, a long row of them
+    slides, so that no worker waits for another: see journal/tasks.md.
     """
 
     def __init__(self, name: str, fields: _matching.Fields, sources: Iterable[Any], windows: Hashable | None,
-                 grid: dict[str, Any], options: Mapping[str, Any]) -> None:
+                 grid: dict[str, Any], options: Mapping[str, Any], only_write: bool = False) -> None:
+        self._cuts = None
+        if only_write and grid["dims"] == [windows] and grid["blocks"][0] >= MIN_WINDOWS:
+            chunks = fields.chunk_boundaries()
+            self._cuts, grid = cuts_of(grid, 0, chunks[fields.axis(windows)] if chunks else ()), grid | {"windows": 1}
         super().__init__(name, fields, windows=windows, options=options, grid=grid, broadcasts=False)
         self.job._sources += sources
         self.divided: list[Hashable] = list(grid.get("dims", ()))
@@ -130,6 +136,8 @@ class DatasetCall(LibraryCall):
         return box if all(box.values()) else None
 
     def each_window(self) -> contextlib.AbstractContextManager:
+        if self._cuts is not None:
+            return self.job.slide(self._cuts)
         return contextlib.nullcontext() if self.windows is None else self.job.each_window()
 
     def _seeded(self, work: Callable[[Any, Block], Any]) -> Callable:

@@ -24,3 +24,9 @@ def sliding_grid(grid: Mapping[str, Any], chunk_boundaries: list[list[int]],
         return None
     others = (grid.get("boundaries") or [[]] * len(grid["cells"]))[1:]
     return dict(grid, blocks=[len(starts), *grid["blocks"][1:]], boundaries=[starts[1:], *others], windows=1)
+
+
+def cuts_of(grid: Mapping[str, Any], axis: int, chunk_starts: Collection[int]) -> list[int]:
+    """The rows of blocks that begin where a chunk of the input does."""
+    starts = set(chunk_starts)
+    return [row for row, start in enumerate(grid["boundaries"][axis] if starts else (), 1) if start in starts]

@@ -20,6 +20,7 @@ from .._plans._block import Block
 from .._reading._dimensions import Dimensions
 from .._errors import BadInput, warn
 from ._library import LibraryCall
+from ._long_records import cuts_of
 from ._matching import Fields
 
 if TYPE_CHECKING:
@@ -48,8 +49,7 @@ def _hints_for_sliding(grid: Mapping[str, Any], chunk_boundaries: list[list[int]
     """The arguments of `Job.slide`, if each row of blocks is best dealt out by itself: journal/sliding-workers.md."""
     if math.prod(grid["blocks"][:axis]) > 1 or grid["blocks"][axis] < max(16, 4 * grid["windows"]):
         return None
-    starts = set(chunk_boundaries[axis] if chunk_boundaries else ())
-    cuts = [row for row, start in enumerate(grid["boundaries"][axis] if starts else (), 1) if start in starts]
+    cuts = cuts_of(grid, axis, chunk_boundaries[axis] if chunk_boundaries else ())
     return dict(cuts=cuts, windows_at_once=grid["windows"])
 
 
