@@ -3,7 +3,6 @@
 Chunks are so too. A block can thus write whole chunks of a result of any dimensions, and needs no other's cells.
 """
 
-import itertools
 import math
 from collections.abc import Collection, Hashable, Mapping
 from typing import Any
@@ -21,7 +20,6 @@ _MIN_CELLS_OF_EACH_CHUNK = 1 << 12  # a block pays for each chunk that it touche
 _MAX_CELLS_ACROSS_CHUNKS = 1 << 24
 _BYTES_FOR_EACH_CELL = 128  # room for the function's temporary arrays
 _MANY_BLOCKS = 16
-_MAX_DIVISIBLE_COUNT = 1 << 20  # such numbers are further apart beyond it, and take long to find
 
 
 def exact_chunks(chunks: Any, sizes: Lengths, known: Collection[Hashable] | None = None) -> Lengths:
@@ -53,12 +51,6 @@ def _chunks_spanned(fields: Fields, chunks: Lengths, whole: Collection[Hashable]
     return math.prod(counts) if math.prod(chunks.values()) > 1 else 1
 
 
-def _divisible(count: int) -> int:
-    """The next number without a prime factor above 5. The output's chunks must divide a block, so with 23 maps in a
-    block, each map would be a file to make and sync. See journal/tasks.md."""
-    return next(one for one in itertools.count(count) if pow(2 * 3 * 5, one.bit_length(), one) == 0)
-
-
 def choose_lengths(fields: Fields, chunks: Lengths, units: Lengths, depth: Mapping[Hashable, int], max_cells: int,
                    run_options: Any, affordable_cells: float | None = None) -> Lengths:
     """Halves the dimension that costs least until a block is small enough. Its lengths are multiples of `units`.
@@ -78,9 +70,7 @@ def choose_lengths(fields: Fields, chunks: Lengths, units: Lengths, depth: Mappi
     def halved(dim: Hashable) -> int:
         half, unit = divide_up(lengths[dim], 2), units.get(dim, 1)
         both = math.lcm(unit, chunks[dim])
-        step = both if both < lengths[dim] else unit
-        count = divide_up(half, step)
-        return step * (_divisible(count) if count < _MAX_DIVISIBLE_COUNT else count)
+        return divide_up(half, both) * both if both < lengths[dim] else divide_up(half, unit) * unit
 
     def cost(dim: Hashable) -> float:
         """Roughly the share of extra work: for halos, for short rows, and for sharing chunks."""
