@@ -30,8 +30,8 @@ The tests are in tests/python/test_compute_append.py, and the last two in test_a
 | 230 random Datasets of picks, slices, coarsenings, rolls and climatologies, from packed, integer and boolean files, groups and `open_mfdataset` | all as xarray's |
 | 449 random reductions with weights, groups, bins, Datasets and cftime, some on three machines with a death | as xarray's. Others differed or were refused, but only in the ways below |
 | 40 each of `measure`, joint histograms and `fill="reflect"`, in random blocks | all as pandas', NumPy's and SciPy's |
-| 34 kinds of function for `apply`, with and without an output | right or refused, but for the sums above. The result of a `stack` was not compared |
-| After the fixes: 24 scripts of six appends, killed or interrupted at random, and 8 races of three appends | every acknowledged part was there, once |
+| 36 kinds of function for `apply`, with and without an output | right or refused, but for the sums above. The result of a `stack` was not compared |
+| After the fixes: 32 scripts of six appends that were sent a signal at a random time, which some did not reach; and 12 races of three appends | every acknowledged part was there, once |
 | Appends on three nodes, and in a bucket | right |
 | The tests of `map_overlap`, its guard and the statistics, as they were at 7dd1fa42 | 287 pass. The 11 others meet a break of the changelog or something that is now allowed, but for one that lists the shapes that its function is given |
 | The Python of seven guides of 7dd1fa42; its C++ job of statistics and its example | they run; they compile |
