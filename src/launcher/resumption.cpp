@@ -70,7 +70,7 @@ void hand_over_stores(const PreparedJob& job, const std::optional<Record>& recor
 void clear_outcome(Record& record, bool drops_commit) {
   record.outcome.reset();
   record.health = {};
-  if (drops_commit || !record.commit) record.start_over = StartOver::as_new_job;
+  if (drops_commit || !record.has_saved_work()) record.start_over = StartOver::as_new_job;
 }
 
 void clear_failure(const PreparedJob& job, LedgerClient& ledger) {
@@ -231,7 +231,7 @@ void turn_to_second_plan(PreparedJob& job, bool is_touched) {
     if (has_other_input) record.touched_input = job.setup.input;
     clear_outcome(record, /*drops_commit=*/true);
     record.has_second_plan = true;
-    record.set_aside = nullptr;
+    record.set_aside.commit = record.set_aside.lasting = nullptr;
     // The second plan may have other blocks.
     record.schedules = window_schedules(job.setup.plan, job.setup.settings.schedule);
     record.commit = record.lasting = nullptr;

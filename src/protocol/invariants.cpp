@@ -35,12 +35,17 @@ bool committed_round_never_falls(const Record& before, const Record& next) {
 bool begins_lineage_from_one_commit(const Record& before, const Record& next) {
   return next.view != before.view && next.view->rolled_back == next.view->epoch &&
          (!next.commit || is_same(next.commit, before.lasting) ||
-          is_same(next.commit, before.set_aside));
+          is_same(next.commit, before.set_aside.commit) ||
+          is_same(next.commit, before.set_aside.lasting));
 }
 
 bool sets_aside_only_what_is_ahead(const Record& before, const Record& next) {
-  return !next.set_aside || ((next.launch == before.launch) &&
-                             (!next.commit || next.commit->round < next.set_aside->round));
+  const auto is_ahead = [&](const std::shared_ptr<const Commit>& aside) {
+    return !aside || !next.commit || next.commit->round < aside->round;
+  };
+  if (!next.set_aside.commit) return !next.set_aside.lasting;
+  return next.launch == before.launch && is_ahead(next.set_aside.commit) &&
+         is_ahead(next.set_aside.lasting);
 }
 
 // The plan state counts as one more block.
@@ -73,6 +78,7 @@ bool lasting_commit_is_of_this_history(const Record& record) {
 // The sweeper relies on this: see lasting/sweeper.hpp.
 bool copies_follow_each_other(const Record& before, const Record& next) {
   if (!next.lasting || next.lasting == before.lasting) return true;
+  if (next.lasting == before.set_aside.lasting) return is_same(next.commit, next.lasting);
   const LastingCopy& copy = next.lasting->copy;
   const auto is_copied = [&](const Shard* part) { return copy.indexes.contains(part->manifest); };
   return std::ranges::all_of(next.lasting->parts(), is_copied) && copy.began_in <= before.version &&

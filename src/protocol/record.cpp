@@ -82,8 +82,8 @@ void validate(const Record& record) {
   if (record.commit) std::ranges::for_each(record.commit->shards, check_shard);
   if (record.commit) check_shard(record.commit->output);
   if (record.outcome) check_shard(record.outcome->log);
-  if (record.set_aside) {
-    for (const Shard* part : record.set_aside->parts()) check_shard(*part);
+  if (record.set_aside.commit) {
+    for (const Shard* part : record.set_aside.commit->parts()) check_shard(*part);
   }
   const auto check_stripes = [&](const Stripes& stripes) {
     check(!stripes.contains(main_log));
@@ -91,9 +91,13 @@ void validate(const Record& record) {
   };
   if (record.commit) check_stripes(record.commit->stripes);
   if (record.outcome) check_stripes(record.outcome->stripes);
-  for (const Shard* part : record.lasting ? record.lasting->parts() : std::vector<const Shard*>()) {
-    check_shard(*part);
-    check(record.commit && record.lasting->copy.indexes.contains(part->manifest));
+  check((!record.lasting || record.commit) &&
+        (!record.set_aside.lasting || record.set_aside.commit));
+  for (const Commit* lasting : {record.lasting.get(), record.set_aside.lasting.get()}) {
+    for (const Shard* part : lasting != nullptr ? lasting->parts() : std::vector<const Shard*>()) {
+      check_shard(*part);
+      check(lasting->copy.indexes.contains(part->manifest));
+    }
   }
   for (const Incident& incident : record.health.incidents) check(incident.site.has_value());
   for (const auto& [machine, history] : record.health.machines) {

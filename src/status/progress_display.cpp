@@ -117,6 +117,11 @@ void ProgressDisplay::announce_changes(const Status& status) {
     announce(commit ? fmt::format("the job goes on from round {}, the latest that is wholly there",
                                   commit->round.value)
                     : "the job has given up its commit, and loads its input again");
+    if (const auto& kept = status.record->set_aside.lasting) {
+      announce(fmt::format(
+          "the lasting copy of round {} cannot be read; the job returns to it if that changes",
+          kept->round.value));
+    }
   }
   if (status.counters.recoveries > shown_.counters.recoveries) {
     announce(fmt::format("recovery {}: {} blocks moved", status.counters.recoveries,

@@ -121,6 +121,25 @@ def test_a_damaged_copy_is_never_used_and_serves_again_once_it_is_mended(jobs, d
     fleets.finish()
 
 
+@pytest.mark.long
+def test_a_copy_that_was_out_of_reach_for_longer_than_the_job_waits_is_taken_up_again(jobs):
+    """The callbacks roll dice, so what the new fleet has made meanwhile must leave no trace in the output."""
+    place = jobs.folder / "copies"
+    fleets = Fleets(jobs, Writing(cells=(60, 21, 30), flaw="dice"), node_options=f"--lasting-copy {place}").start(2)
+    fleets.advance_until(lambda status: (status["committed_round"] or 0) > 60)
+    saved = fleets.commit()
+    fleets.vanish()
+    (folder,) = place.iterdir()
+    away = folder.rename(jobs.folder / "unmounted")
+    fleets.start(2).wait_for(lambda status: status["lineage"] == 1)
+    assert fleets.commit() < saved  # which is copied, and followed by a sweep
+    for path in away.iterdir():
+        path.rename(folder / path.name)
+    assert fleets.wait_for(lambda status: status["lineage"] == 2)["committed_round"] >= saved
+    fleets.finish()
+    assert f"the lasting copy of round {saved} cannot be read" in fleets.nodes[0].stderr and not folder.exists()
+
+
 def test_a_lost_object_is_noticed_and_the_copy_is_made_whole_again(jobs):
     fleets = Fleets(jobs, Census(jobs.folder)).start(2)
     fleets.commit()

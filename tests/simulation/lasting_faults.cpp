@@ -113,6 +113,13 @@ Scenario with_lasting_copy(Scenario scenario) {
     const Fault fault = (random.one_in(3) ? draw_fault_of_place : draw_turnover)(random, scenario);
     faults.insert(faults.begin() + static_cast<int>(random.below(faults.size() + 1)), fault);
   }
+  // In these seeds a new fleet meets an outage that may outlast its patience.
+  const auto is_turnover = [](const Fault& one) { return one.kind.ends_with("turnover"); };
+  const auto first = std::ranges::find_if(faults, is_turnover);
+  if (scenario.seed % 1'000'000 >= 900'000 && first != faults.end()) {
+    faults.insert(first + 1, {.kind = random.pick<const char*>({"lasting-down", "lasting-hung"}),
+                              .lasts = random.between(20s, 60s)});
+  }
   return scenario;
 }
 

@@ -15,7 +15,7 @@ struct EpochChange {
 
   // Where a new lineage begins, and why.
   struct Origin {
-    enum class Cause : std::uint8_t { loss, holders_returned, operator_asked };
+    enum class Cause : std::uint8_t { loss, holders_returned, copy_returned, operator_asked };
 
     Cause cause;
     std::shared_ptr<const Commit> commit;  // null for the input

@@ -10,6 +10,10 @@ using Cause = EpochChange::Origin::Cause;
 // A job waits for its holders for this share of the time that it would take to do without them.
 constexpr double share_of_redo_to_wait = 0.1;
 
+// A copy may have all of its objects and yet be of no use, as when a bit has flipped. The job must
+// not return to that for ever.
+constexpr std::uint8_t max_times_set_aside = 2;
+
 // The newest commit that is older than the record's and wholly there, or null for the input.
 std::shared_ptr<const Commit> fallback_of(const Record& record) {
   const bool is_older =
@@ -31,11 +35,17 @@ std::string name_of(const std::shared_ptr<const Commit>& commit) {
   return commit ? fmt::format("round {}", commit->round.value) : "the input";
 }
 
+std::shared_ptr<const Commit> set_aside_once_more(Commit lasting) {
+  if (++lasting.copy.times_set_aside > max_times_set_aside) return nullptr;
+  return std::make_shared<Commit>(std::move(lasting));
+}
+
 }  // namespace
 
 void LossPolicy::observe(const ClusterSnapshot& cluster, const Situation& situation) {
   const Record& record = cluster.record;
   slowest_ = situation.slowest;
+  has_copy_returned_ = situation.has_copy_returned;
   const std::pair latest(cluster.view.epoch, record.holder_signs);
   if (std::exchange(seen_, latest).value_or(latest) != latest || !situation.ledger_works) {
     silent_since_ = cluster.now;
@@ -70,8 +80,9 @@ void LossPolicy::restart_if_asked(const ClusterSnapshot& cluster, EpochChange& c
 
 void LossPolicy::reinstate_if_whole(const ClusterSnapshot& cluster, EpochChange& change) const {
   const Record& record = cluster.record;
-  if (!record.set_aside || change.origin || count_able_to_work(record, change.view) == 0) return;
-  if (!paused_since_ && record.set_aside->round <= slowest_) return;
+  if (!record.set_aside.commit || change.origin || count_able_to_work(record, change.view) == 0)
+    return;
+  const auto is_ahead = [&](const Commit& one) { return paused_since_ || one.round > slowest_; };
   const auto is_held = [&](const Shard* part) {
     return std::ranges::any_of(part->holders, [&](MachineId holder) {
       const PeerState* peer = cluster.replicas.peer(holder);
@@ -79,9 +90,17 @@ void LossPolicy::reinstate_if_whole(const ClusterSnapshot& cluster, EpochChange&
              peer->heartbeat->store.set_aside.contains(part->manifest);
     });
   };
-  if (!std::ranges::all_of(record.set_aside->parts(), is_held)) return;
-  change.origin = {Cause::holders_returned, record.set_aside};
-  change.roll_back("the holders of a later commit have returned");
+  const std::shared_ptr<const Commit>& copied = record.set_aside.lasting;
+  if (is_ahead(*record.set_aside.commit) &&
+      std::ranges::all_of(record.set_aside.commit->parts(), is_held)) {
+    change.origin = {Cause::holders_returned, record.set_aside.commit};
+    change.roll_back("the holders of a later commit have returned");
+  } else if (copied && has_copy_returned_ && is_ahead(*copied)) {
+    // A commit may have gained holders since it was copied.
+    const bool is_same = copied->generation == record.set_aside.commit->generation;
+    change.origin = {Cause::copy_returned, is_same ? record.set_aside.commit : copied};
+    change.roll_back("the lasting copy of a later commit is there again");
+  }
 }
 
 void LossPolicy::redo_if_due(const ClusterSnapshot& cluster, EpochChange& change) const {
@@ -93,26 +112,37 @@ void LossPolicy::redo_if_due(const ClusterSnapshot& cluster, EpochChange& change
 void begin_lineage(const ClusterSnapshot& cluster, const EpochChange::Origin& origin,
                    Record& next) {
   const std::shared_ptr<const Commit> given_up = std::exchange(next.commit, origin.commit);
-  if (origin.cause != Cause::loss) {
-    next.set_aside = nullptr;
-  } else if (!next.set_aside) {  // Otherwise that is further ahead.
-    next.set_aside = cluster.replicas.with_holders(given_up);
+  if (origin.cause == Cause::copy_returned) {
+    next.lasting = std::exchange(next.set_aside.lasting, nullptr);
+  } else if (origin.cause != Cause::loss) {
+    next.set_aside.commit = nullptr;
+  } else if (!next.set_aside.commit) {  // Otherwise that is further ahead.
+    next.set_aside.commit = cluster.replicas.with_holders(given_up);
   }
   // A lasting commit that is no newer than the origin is one that the origin went on from.
-  if (next.lasting && (!next.commit || next.commit->generation < next.lasting->generation))
+  if (next.lasting && (!next.commit || next.commit->generation < next.lasting->generation)) {
+    if (origin.cause == Cause::loss && !next.set_aside.lasting)
+      next.set_aside.lasting = set_aside_once_more(*next.lasting);
     next.lasting = nullptr;
+  }
   if (given_up == next.commit) return;
   ++next.lineage.number;
+  const bool goes_forward =
+      origin.cause == Cause::holders_returned || origin.cause == Cause::copy_returned;
   cluster.note_if_recorded(
-      origin.cause == Cause::holders_returned ? Event::reinstate : Event::redo,
+      goes_forward ? Event::reinstate : Event::redo,
       fmt::format("lineage {} begins from {}, in place of {}", next.lineage.number,
                   name_of(next.commit), name_of(given_up)));
 }
 
 void release_if_overtaken(const Record& before, Record& next) {
-  if (!next.set_aside) return;
-  const bool is_overtaken = next.commit && next.commit->round >= next.set_aside->round;
-  if (is_overtaken || next.is_done() || next.launch != before.launch) next.set_aside = nullptr;
+  const auto is_overtaken = [&](const std::shared_ptr<const Commit>& aside) {
+    return aside && next.commit && next.commit->round >= aside->round;
+  };
+  if (is_overtaken(next.set_aside.commit) || next.is_done() || next.launch != before.launch)
+    next.set_aside.commit = nullptr;
+  if (is_overtaken(next.set_aside.lasting) || !next.set_aside.commit)
+    next.set_aside.lasting = nullptr;
 }
 
 }  // namespace bw

@@ -4,7 +4,8 @@
 //
 // Blocks that have no live replica pause the job. If its input can be read again, it waits for a
 // bounded time, and then goes back to the newest commit that is wholly there. The commit that it
-// gives up is set aside, and is taken up again if its holders return while it is still ahead.
+// gives up is set aside, and is taken up again if its holders return while it is still ahead. So is
+// a lasting copy that cannot be read, until its place has all of it again.
 
 #include "protocol/coordinator/epoch_change.hpp"
 
@@ -16,8 +17,9 @@ class LossPolicy {
   struct Situation {
     bool is_paused = false;  // for missing blocks
     bool ledger_works = true;
-    Seconds run_time{};  // of the job so far
-    Round slowest{};     // the round that the status shows
+    Seconds run_time{};              // of the job so far
+    Round slowest{};                 // the round that the status shows
+    bool has_copy_returned = false;  // the one that is set aside
   };
 
   // `deserted_since` is when the last status before this coordinator's was written, if no node has
@@ -44,12 +46,13 @@ class LossPolicy {
   std::optional<std::pair<Epoch, std::uint64_t>> seen_;  // the record's epoch and signs
   std::optional<Seconds> time_left_;
   Round slowest_;
+  bool has_copy_returned_ = false;
 };
 
 // Changes the commit of `next`, which is the record of an epoch that restores every block.
 void begin_lineage(const ClusterSnapshot& cluster, const EpochChange::Origin& origin, Record& next);
 
-// Lets go of the commit that is set aside, if `next` leaves no use for it.
+// Lets go of what is set aside, if `next` leaves no use for it.
 void release_if_overtaken(const Record& before, Record& next);
 
 }  // namespace bw

@@ -19,6 +19,8 @@ class CopyPlanner {
 
   std::optional<UploadRequest> request_to(MachineId machine) const;
   const std::string& trouble() const { return trouble_; }  // why the copy lags, if it does
+  // Whether the place has every object of the copy that is set aside.
+  bool has_copy_returned() const { return lookout_ && lookout_->has_found_all(); }
 
  private:
   using Part = UploadRequest::Part;
@@ -48,6 +50,7 @@ class CopyPlanner {
 
   NodeContext& context_;
   std::optional<LastingSweeper> sweeper_;  // if there is a lasting place
+  std::optional<LastingSweeper> lookout_;  // only checks the copy that is set aside
   std::optional<Copy> open_;
   std::uint64_t requests_made_ = 0;
   std::uint64_t whole_copy_ = 0;  // LastingCopy::began_in of the last that used no earlier one

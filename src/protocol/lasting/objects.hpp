@@ -38,6 +38,7 @@ struct LastingIndex {
 struct LastingCopy {
   std::uint64_t began_in = 0;            // the record's version when the coordinator began it
   std::map<Hash, BlobLocation> indexes;  // by the manifest of each shard, and the head of each log
+  std::uint8_t times_set_aside = 0;
 };
 
 }  // namespace bw

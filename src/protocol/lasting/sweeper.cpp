@@ -4,29 +4,36 @@
 
 namespace bw {
 
-void LastingSweeper::sweep(const std::shared_ptr<const Commit>& lasting, std::uint64_t open_from) {
+void LastingSweeper::sweep(const Record& record, std::uint64_t open_from) {
+  begin(record.lasting ? record.lasting->copy : LastingCopy(),
+        {record.set_aside.lasting ? record.set_aside.lasting->copy.began_in : 0, open_from});
+}
+
+void LastingSweeper::begin(const LastingCopy& copy, Closed closed) {
   BW_REQUIRE(is_ready());
   began_at_ = context_.now;
-  const LastingCopy copy = lasting ? lasting->copy : LastingCopy();
+  has_found_all_ = false;
   std::vector<BlobLocation> roots;
   roots.reserve(copy.indexes.size());
   for (const auto& [manifest, index] : copy.indexes) roots.push_back(index);
-  reader_.read(roots, [this, copy = copy.began_in, open_from](IndexReader::Result result) {
+  reader_.read(roots, [this, copy = copy.began_in, closed](IndexReader::Result result) {
     if (result == IndexReader::Result::damaged) damaged_copy_ = copy;
     if (result != IndexReader::Result::whole) return end();
-    place_.list(guard_.guard([this, copy, open_from](const std::optional<ObjectSizes>& objects) {
-      objects ? on_listing(*objects, copy, open_from) : end();
+    place_.list(guard_.guard([this, copy, closed](const std::optional<ObjectSizes>& objects) {
+      objects ? on_listing(*objects, copy, closed) : end();
     }));
   });
 }
 
-void LastingSweeper::on_listing(const ObjectSizes& objects, std::uint64_t copy,
-                                std::uint64_t open_from) {
+void LastingSweeper::on_listing(const ObjectSizes& objects, std::uint64_t copy, Closed closed) {
+  has_found_all_ = true;
   std::set<ObjectName> used;
   const auto use = [&](const BlobLocation& blob) {
     used.insert(blob.object);
     const auto found = objects.find(blob.object);
-    if (found == objects.end() || found->second < blob.end_offset()) damaged_copy_ = copy;
+    if (found != objects.end() && found->second >= blob.end_offset()) return;
+    damaged_copy_ = copy;
+    has_found_all_ = false;
   };
   for (const auto& [location, index] : reader_.indexes()) {
     use(location);
@@ -34,7 +41,8 @@ void LastingSweeper::on_listing(const ObjectSizes& objects, std::uint64_t copy,
   }
   std::vector<ObjectName> garbage;
   for (const auto& [name, bytes] : objects) {
-    if (name.began_in < open_from && !used.contains(name)) garbage.push_back(name);
+    if (name.began_in > closed.after && name.began_in < closed.before && !used.contains(name))
+      garbage.push_back(name);
   }
   if (garbage.empty()) return end();
   place_.remove(std::move(garbage), guard_.guard([this] { end(); }));

@@ -3,7 +3,7 @@
 namespace bw {
 
 void SetAsideReplicas::on_record(const Record& record) {
-  const std::shared_ptr<const Commit>& commit = record.set_aside;
+  const std::shared_ptr<const Commit>& commit = record.set_aside.commit;
   const auto name = commit ? std::optional(record.lineage.number) : std::nullopt;
   if (std::exchange(lineage_, name) == name) return;
   guard_ = {};

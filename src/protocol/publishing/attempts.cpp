@@ -104,7 +104,7 @@ void Attempts::clean_up(Epoch epoch) noexcept {
 }
 
 void Attempts::on_failure(const Record& record) noexcept {
-  if (!record.commit) clean_up(record.view->epoch);
+  if (!record.has_saved_work()) clean_up(record.view->epoch);
 }
 
 void Attempts::discard_if(const std::function<bool(const std::string&)>& is_unwanted) const {

@@ -1,7 +1,8 @@
 // What the record calls a lasting copy is a commit of the present history, all of which is in the
 // lasting place, and nobody removes any of it. While nothing fails, the copy keeps up, no output is
 // copied twice, and old objects do not pile up. A job never waits for what it could retrieve, nor
-// computes that again.
+// computes that again. A copy that cannot be read stays whole until it is overtaken, or has failed
+// the job three times.
 
 #include "checkers/checker.hpp"
 
@@ -25,9 +26,10 @@ class Lasting : public Checker {
   };
 
   void on_record(const Record* before, const Record& after) override {
-    if (is_new_lineage(before, after) && !before->start_over && !before->set_aside)
+    if (is_new_lineage(before, after) && !before->start_over && !before->set_aside.commit)
       expect_lost(*before);
     if (is_new_lineage(before, after)) copies_.clear();
+    if (before != nullptr) follow_copy_set_aside(*before, after);
     std::erase_if(history_, [&](const auto& entry) {
       return !after.commit || entry.first > after.commit->generation;
     });
@@ -45,8 +47,30 @@ class Lasting : public Checker {
     copies_.push_back({world_.now(), after.lasting->copy.began_in});
   }
 
+  void follow_copy_set_aside(const Record& before, const Record& after) {
+    const Commit* kept = before.set_aside.lasting.get();
+    if (kept == nullptr && after.set_aside.lasting) {
+      history_set_aside_ = history_;
+      used_set_aside_ = used_;
+    }
+    if (kept != nullptr && after.lasting && after.lasting->copy.began_in == kept->copy.began_in) {
+      world_.event("check:copy-taken-up-again", nullptr);
+      history_ = history_set_aside_;
+    }
+    if (after.set_aside.lasting) return;
+    used_set_aside_.clear();
+    if (before.start_over || after.is_done() || after.launch != before.launch) return;
+    expect(kept == nullptr || (after.commit && after.commit->round >= kept->round),
+           "the copy that was set aside is let go before it is overtaken");
+    expect(!before.lasting || after.commit || before.lasting->copy.times_set_aside == 2,
+           "a copy is let go, though its place may only be out of reach");
+  }
+
   void on_event(std::string_view event, Machine* /*machine*/) override {
-    if (event != "lasting:removed" || !world_.ledger.record()->lasting) return;
+    if (event != "lasting:removed") return;
+    for (const ObjectName name : used_set_aside_)
+      expect(world_.lasting.objects().contains(name), "an object that is set aside was removed");
+    if (!world_.ledger.record()->lasting) return;
     for (const ObjectName name : used_)
       expect(world_.lasting.objects().contains(name), "an object of the lasting copy was removed");
   }
@@ -140,7 +164,8 @@ class Lasting : public Checker {
                                [](const std::string& kind) { return kind.ends_with("turnover"); });
   }
 
-  std::map<Generation, Made> history_;
+  std::map<Generation, Made> history_, history_set_aside_;
+  std::set<ObjectName> used_set_aside_;
   std::set<ObjectName> used_;                          // by the latest copy
   std::deque<std::pair<Time, std::uint64_t>> copies_;  // when each was recorded, and its name
 };

@@ -35,10 +35,10 @@ class Lineages : public Checker {
     if (before->holder_signs != after.holder_signs) signed_at_ = world_.now();
     if (is_new_lineage(before, after)) check_origin(*before, after);
     if (before->counters.commits != after.counters.commits) deserted_at_.reset();
-    if (!after.set_aside) replicas_.clear();
-    if (before->set_aside && !is_same(before->set_aside, after.set_aside)) {
+    if (!after.set_aside.commit) replicas_.clear();
+    if (before->set_aside.commit && !is_same(before->set_aside.commit, after.set_aside.commit)) {
       expect(before->start_over || after.is_done() || after.launch != before->launch ||
-                 (after.commit && after.commit->round >= before->set_aside->round),
+                 (after.commit && after.commit->round >= before->set_aside.commit->round),
              "the commit that was set aside is let go before it is overtaken");
     }
   }
@@ -46,9 +46,10 @@ class Lineages : public Checker {
   void check_origin(const Record& before, const Record& after) {
     expect(after.view->epoch > before.view->epoch && after.view->rolled_back == after.view->epoch,
            "a lineage begins, and some blocks keep their work of the last");
-    if (is_same(after.commit, before.set_aside)) {
+    const bool is_from_copy = is_same(after.lasting, before.set_aside.lasting);
+    if (is_from_copy || is_same(after.commit, before.set_aside.commit)) {
       expect(!before.start_over, "the operator asked for a new start, and got an old commit");
-      check_is_whole(*after.commit);
+      if (!is_from_copy) check_is_whole(*after.commit);  // lasting.cpp checks a copy
     } else if (!before.start_over) {
       check_redo(before, after);
     }
@@ -74,9 +75,9 @@ class Lineages : public Checker {
     const bool can_use_copy = before.lasting && !is_same(before.lasting, before.commit);
     expect(can_use_copy ? is_same(after.commit, before.lasting) : !after.commit,
            "the job goes back to other than the newest commit that is wholly there");
-    expect(after.set_aside || (after.commit && after.commit->round == before.commit->round),
+    expect(after.set_aside.commit || (after.commit && after.commit->round == before.commit->round),
            "the commit that was given up is not set aside");
-    if (!before.set_aside && after.set_aside) remember_replicas(after);
+    if (!before.set_aside.commit && after.set_aside.commit) remember_replicas(after);
 
     // A node takes up to 200 ms of a jump of its clock for time that has passed.
     const Duration least_wait =
@@ -139,7 +140,7 @@ class Lineages : public Checker {
   // A later lineage may happen to make the same blobs, and is free to delete its own.
   void remember_replicas(const Record& record) {
     set_aside_at_ = world_.now();
-    for (const Shard& shard : truth_.shards_of(*record.set_aside)) {
+    for (const Shard& shard : truth_.shards_of(*record.set_aside.commit)) {
       for (const MachineId holder : shard.holders) {
         const Machine& machine = world_.machine_named(record.view->member(holder).node.name);
         replicas_.emplace(&machine, truth_.blobs_of(shard));

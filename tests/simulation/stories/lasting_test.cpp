@@ -62,6 +62,39 @@ TEST(Lasting, ANewFleetComputesWhileItFetchesTheEarlierOutput) {
   EXPECT_EQ(story.result.events["pause"], 0);
 }
 
+// The place fails a little before the whole fleet goes, so that its copy lags; or just after. It
+// returns two seconds after the new fleet has gone back to the input.
+TEST(Lasting, AnOutageOfThePlaceDoesNotCostTheCopy) {
+  struct Outage : Observer {
+    explicit Outage(World& world) : world(world) { world.add_observer(*this); }
+
+    void on_record(const Record* before, const Record& after) override {
+      if (!is_new_lineage(before, after)) return;
+      origin = after.commit ? after.commit->round : Round();
+      if (after.commit) return;
+      copied = before->lasting->round;
+      world.timeline.after(2s, [this] { --world.lasting.down; });
+    }
+
+    World& world;
+    Round copied, origin;
+  };
+  for (const Duration fails_at : {12s, 15s}) {
+    Scenario scenario = long_record(4, 3, 400);
+    scenario.job_time *= 5;
+    scenario.settings.on_loss = OnLoss::redo;
+    scenario.faults = {{.kind = "clock-jump", .lasts = 10h}, {.kind = "turnover", .wait = 14s}};
+    sim::Run run(scenario, false);
+    Outage outage(run.world());
+    run.world().timeline.after(fails_at, [&] { ++run.world().lasting.down; });
+    RunResult result = run.finish();
+    EXPECT_FALSE(result.violation) << result.violation->text;
+    EXPECT_GT(outage.copied, Round());
+    EXPECT_EQ(outage.origin, outage.copied);
+    EXPECT_EQ(result.events["reinstate"], 1);
+  }
+}
+
 TEST(Lasting, ALargeJobWritesAboutOneObjectForEachStripe) {
   Scenario scenario = long_record(36, 0, 1000);
   scenario.hardware.disk_latency = 100us;
