@@ -39,7 +39,6 @@ void LedgerView::learn(Record record, Notes notes) {
          "start, run `blockwork resume --from-start` here too"});
   }
   if (!record_.view) context_.host.store().dedicate(record.run);
-  if (!record_.view) joined_at_ = context_.host.now();
   if (!record_.view || record.view->coordinator.instance != record_.view->coordinator.instance)
     status_ = {};
   // A new epoch shows that its coordinator lives, and the status of that epoch comes only later.
@@ -158,7 +157,9 @@ void LedgerView::on_status(const Bytes& bytes, Time asked_at) {
 std::optional<Time> LedgerView::deserted_since() const {
   if (first_written_at_ != last_written_at_) return std::nullopt;
   const Duration age = context_.host.calendar_time() - last_written_at_;
-  return age > context_.host.now() - joined_at_ ? std::optional(context_.now - age) : std::nullopt;
+  if (age <= context_.host.now() - started_at_) return std::nullopt;
+  // Its writer may have lived, and committed, until the next was due.
+  return context_.now - age + Timeouts::status_interval;
 }
 
 std::shared_ptr<LedgerView::Proposal> LedgerView::find_proposal(const Bytes& record) const {

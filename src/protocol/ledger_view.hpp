@@ -15,6 +15,8 @@ class LedgerView {
   LedgerView(NodeContext& context, Changed changed)
       : context_(context), changed_(std::move(changed)) {}
 
+  void start() { started_at_ = context_.host.now(); }
+
   // Until the ledger has a record, this has version 0 and no view.
   const Record& record() const { return record_; }
   bool was_read() const { return read_at_.has_value(); }
@@ -85,7 +87,7 @@ class LedgerView {
   Duration status_stalled_for_{};
   CheckpointHistory checkpoint_history_;
   std::vector<MachineId> silent_machines_;
-  Time joined_at_{};  // on the host's clock, which also runs while this process is stopped
+  Time started_at_{};  // on the host's clock, which also runs while this process is stopped
   std::optional<Duration> first_written_at_;  // of the statuses that were read
   Duration last_written_at_{};
 };

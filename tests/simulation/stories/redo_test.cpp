@@ -143,6 +143,15 @@ TEST(Redo, ANewFleetDoesNotWaitAgainForHoldersThatHaveLongBeenSilent) {
   }
 }
 
+// In the first, a machine that had long been up reaches the ledger only after the holder has died.
+// In the second, the old coordinator commits once more after its last status.
+TEST(Redo, OnlyASilenceThatIsProvedShortensThePause) {
+  for (const std::uint64_t seed : {15037911196, 25037910890}) {
+    const RunResult result = sim::Run(draw_scenario(seed), false).finish();
+    EXPECT_FALSE(result.violation) << result.violation->text;
+  }
+}
+
 // Every machine is a side of its own, so none can finish, and all can write to the ledger.
 TEST(Redo, NothingIsGivenUpWhileItsHoldersReachTheLedger) {
   Story story(plain_job(5), 100, [](Story& story, const Commit&) {
