@@ -44,5 +44,5 @@ In the simulator, a job of 100 machines wrote at most 12 objects for each copy, 
 - **We used the disk's timeout for a place that hangs.** Two machines waited for it in turn, up to four minutes, before the job even paused. It is now 10 s plus time for the bytes, and counts only if none of the machine's retrievals gets an answer.
 - **One machine could not go on from three.** Several machines know input on a local disk by its contents, and one by its inode, so the fingerprints differed. Only the test on real processes showed that. The record now says how the job began.
 - **A new fleet idled for 10 s,** which is the wait for machines that come back one by one. It is now skipped once `--machines` strangers are there.
-- **Random runs did not catch two planted bugs** in nine minutes. One lets the store delete what is being uploaded, and now has a story. The other records a copy of a lineage that was given up. An assertion guards that, but no test reaches it.
+- **Random runs did not catch two planted bugs** in nine minutes. One lets the store delete what is being uploaded, and now has a story. The other records a copy of a lineage that was given up. An independent check gave it a story too.
 - The independent check's script reads the last word of a commit's line in the log as its round. In a job that slides, that line now ends with machines' names, so we ran it with that parsing corrected.

@@ -16,8 +16,9 @@ class Notices : public Checker {
     if (event != Event::notice) return;
     if (noticed_.empty()) finished_at_first_notice_ = finished_;
     noticed_.insert(node.info.instance);
-    // The wait for the other machines may then use up most of the grace.
-    if (!node.record().view || !node.record().view->started()) is_excused_ = true;
+    leaving_since_.try_emplace(&node.machine, world_.now());
+    const Record* record = world_.ledger.record();
+    if (record == nullptr || !record->view->started()) came_before_start_ = true;
     if (finished_on_.contains(&node.machine)) to_keep_.merge(finished_on_.at(&node.machine));
   }
 
@@ -40,6 +41,10 @@ class Notices : public Checker {
   }
 
   void on_event(std::string_view event, Machine* machine) override {
+    if (event.starts_with("gone:")) {
+      is_excused_ = is_excused_ || has_run_out_of_time();
+      leaving_since_.erase(machine);
+    }
     if (event == "gone:too-soon")
       expect(!is_undisturbed(), "{} was not let go within its grace", machine->name);
   }
@@ -83,13 +88,22 @@ class Notices : public Checker {
     }
   }
 
-  // A callback that lingers may outlast the grace, and so may fetching one piece at a time.
+  // A callback that lingers may use up the grace. So may fetching one piece at a time, and the wait
+  // for the other machines at the start. None of them excuses anything before it has done so.
+  bool has_run_out_of_time() const {
+    const Scenario& scenario = truth_.scenario;
+    const auto is_late = [&](const auto& entry) {
+      return world_.now() >= entry.second + world_.settings.timeouts.grace_for_work();
+    };
+    return (came_before_start_ || scenario.job.lingers ||
+            scenario.settings.output_window_bytes == 1) &&
+           std::ranges::any_of(leaving_since_, is_late);
+  }
+
   bool is_undisturbed() const {
     const auto is_notice = [](const std::string& kind) { return kind.starts_with("notice"); };
-    const Scenario& scenario = truth_.scenario;
-    return !noticed_.empty() && !is_excused_ && scenario.job.flaw == Flaw::none &&
-           !scenario.job.lingers && scenario.settings.output_window_bytes > 1 &&
-           std::ranges::all_of(truth_.faults.struck(), is_notice);
+    return !noticed_.empty() && !is_excused_ && truth_.scenario.job.flaw == Flaw::none &&
+           !has_run_out_of_time() && std::ranges::all_of(truth_.faults.struck(), is_notice);
   }
 
   std::set<NodeInstanceId> noticed_;
@@ -97,6 +111,8 @@ class Notices : public Checker {
   std::set<std::int64_t> to_keep_;
   Round finished_;
   Round finished_at_first_notice_;
+  std::map<const Machine*, Time> leaving_since_;
+  bool came_before_start_ = false;
   bool is_excused_ = false;
 };
 

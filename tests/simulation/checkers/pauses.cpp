@@ -80,8 +80,7 @@ class Pauses : public Checker {
       return;
     }
     if (!expect(record.commit != nullptr, "the job is paused with no commit to wait for")) return;
-    // A machine that starts after all members have stopped waits for them.
-    expect(truth_.faults.struck().size() > 1 || world_.events().contains("gone:stopped") ||
+    expect(truth_.faults.struck().size() > 1 || is_on_stopped_machines(*record.commit) ||
                truth_.faults.has_struck("burst") ||
                truth_.faults.struck()[0].find("partition") != std::string::npos ||
                truth_.faults.struck()[0].ends_with("turnover") || !record.commit->replicated,
@@ -113,6 +112,18 @@ class Pauses : public Checker {
     expect(intersection(most, coordinator_status.missing) == coordinator_status.missing,
            "the pause names blocks {}, but only {} lack a live replica",
            describe(coordinator_status.missing), describe(most));
+  }
+
+  // A machine that starts after all members have stopped waits for them. They have lost nothing.
+  bool is_on_stopped_machines(const Commit& commit) const {
+    const auto is_kept = [&](Hash blob) {
+      return std::ranges::any_of(world_.machines,
+                                 [&](const Machine& one) { return one.disk.keeps(blob); });
+    };
+    return world_.events().contains("gone:stopped") &&
+           std::ranges::all_of(truth_.shards_of(commit), [&](const Shard& shard) {
+             return std::ranges::all_of(truth_.blobs_of(shard), is_kept);
+           });
   }
 
   // A late start is no fault. A node needs up to about 170 ms to read the ledger and be heard.

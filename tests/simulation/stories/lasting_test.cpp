@@ -100,6 +100,48 @@ TEST(Lasting, ACopyOutlastsTheCommitThatItIsOf) {
   }
 }
 
+// Two machines upload their parts of the first copy, and later die with a shard of a newer commit.
+// The coordinator's own upload hangs until the job has gone back to its input and committed again.
+TEST(Lasting, ACopyOfALineageThatWasGivenUpIsNotRecorded) {
+  struct Faults : Observer {
+    explicit Faults(World& its) : world(its) {}
+
+    void on_record(const Record* /*before*/, const Record& after) override {
+      if (!after.commit) return;
+      Machine& coordinator = world.machine_named(after.view->coordinator.name);
+      world.lasting.hung_for =
+          after.lineage.number == 0 ? std::optional(coordinator.index) : std::nullopt;
+      if (after.commit->round < Round(100)) return;
+      for (const Shard& shard : after.commit->shards) {
+        std::set<Machine*> holders;
+        for (const MachineId holder : shard.holders)
+          holders.insert(&world.machine_named(after.view->member(holder).node.name));
+        if (holders.contains(&coordinator) || std::exchange(has_struck, true)) continue;
+        EXPECT_TRUE(!after.lasting && world.lasting.writes() > 0);
+        for (Machine& one : world.machines) {
+          if (holders.contains(&one)) world.timeline.after(1ms, [&one] { one.lose_power(); });
+        }
+      }
+    }
+
+    World& world;
+    bool has_struck = false;
+  };
+  Scenario scenario{
+      .seed = 1, .job = {.grid = {.blocks = 24}}, .declare = long_job, .job_time = 20s};
+  scenario.hardware.workers_by_machine.assign(4, 1);
+  scenario.settings = {.machines = 4, .commit_every = 20, .on_loss = OnLoss::redo};
+  scenario.settings.has_lasting_place = true;
+  scenario.faults.assign(2, {.kind = "clock-jump", .lasts = 10h});  // for the checkers to count
+  sim::Run run(scenario, false);
+  Faults faults(run.world());
+  run.world().add_observer(faults);
+  RunResult result = run.finish();
+  EXPECT_FALSE(result.violation) << result.violation->text;
+  EXPECT_EQ(result.events["redo"], 1);
+  EXPECT_GT(result.events["lasting-copy"], 0);
+}
+
 TEST(Lasting, AnotherHolderStandsInForOneThatCannotWrite) {
   for (std::size_t machine = 0; machine < 3; ++machine) {
     Scenario scenario = long_record(3, 0, 200);

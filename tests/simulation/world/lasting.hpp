@@ -26,7 +26,8 @@ class LastingService {
   int down = 0;
   int flaky = 0;  // calls fail, and some of those take effect all the same, perhaps much later
   int hung = 0;
-  void damage();  // loses, cuts or changes some objects
+  std::optional<std::size_t> hung_for;  // the index of one machine
+  void damage();                        // loses, cuts or changes some objects
 
   // ---- For checkers
   const std::map<ObjectName, Object>& objects() const { return objects_; }  // but those removed
