@@ -10,6 +10,7 @@
 #include <set>
 
 #include "core/linux.hpp"
+#include "job/pool_dir.hpp"
 #include "protocol/role_lease.hpp"
 
 // All that the handler calls is safe in one, and allocates nothing. The timer is made by system
@@ -33,7 +34,7 @@ int guard_signal() { return SIGRTMAX - 2; }
 }  // namespace
 
 LeaderGuard::LeaderGuard(const SequenceDir& dir, int job, std::size_t claim,
-                         std::unique_ptr<Relaunch> relaunch)
+                         std::unique_ptr<Relaunch> relaunch, const std::optional<PoolPlace>& pool)
     : folder_(open(through_held(dir.session()).c_str(), O_PATH | O_DIRECTORY | O_CLOEXEC)),
       steps_(session::JobLog::prefix_of_steps(job)),
       claim_(claim),
@@ -41,6 +42,12 @@ LeaderGuard::LeaderGuard(const SequenceDir& dir, int job, std::size_t claim,
       process_(getpid()),
       own_lock_("WRITE " + std::to_string(process_) + " "),
       relaunch_(std::move(relaunch)) {
+  if (pool) {
+    pools_folder_ = Fd(
+        open(through_held(PoolDir(pool->dir).session()).c_str(), O_PATH | O_DIRECTORY | O_CLOEXEC));
+    pools_verdict_ = session::JobLog::name_of_verdict(pool->job);
+    delay_ = Timeouts::role_timeout / 2;  // The next job awaits a silent machine for twice as long.
+  }
   struct sigaction action {};
   action.sa_handler = on_signal;  // it stays, since a signal may still be on its way at the end
   action.sa_flags = SA_RESTART;
@@ -57,7 +64,7 @@ LeaderGuard::LeaderGuard(const SequenceDir& dir, int job, std::size_t claim,
     int timer = 0;
     if (syscall(SYS_timer_create, CLOCK_BOOTTIME, &event, &timer) == 0) timers_.push_back(timer);
   }
-  arm(Timeouts::role_stall_timeout / 2);
+  arm(delay_);
 }
 
 LeaderGuard::~LeaderGuard() {
@@ -81,7 +88,7 @@ void LeaderGuard::arm(std::chrono::nanoseconds delay) const {
 bool LeaderGuard::put_off() const {
   const bool is_replaced = has_successor();
   const bool must_fire = (is_replaced && !has_waited_) || is_dropped();
-  arm(must_fire ? std::chrono::nanoseconds(1) : Timeouts::role_stall_timeout / 2);
+  arm(must_fire ? std::chrono::nanoseconds(1) : delay_);
   return !is_replaced;
 }
 
@@ -105,7 +112,14 @@ Sequel LeaderGuard::sequel() const {
 
 bool LeaderGuard::has_successor() const { return sequel_after(claim_ + 1) == Sequel::open; }
 
+bool LeaderGuard::has_pool_gone_on() const {
+  if (!pools_folder_) return false;
+  const Fd opened(openat(pools_folder_.get(), ".", O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  return faccessat(opened.get(), pools_verdict_.c_str(), F_OK, 0) == 0;
+}
+
 bool LeaderGuard::is_dropped() const {
+  if (has_pool_gone_on()) return true;
   const Fd starts(openat(folder_.get(), "../..", O_RDONLY | O_DIRECTORY | O_CLOEXEC));
   const Fd next(openat(starts.get(), next_start_.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
   return faccessat(next.get(), "begun", F_OK, 0) == 0;
@@ -113,6 +127,7 @@ bool LeaderGuard::is_dropped() const {
 
 void LeaderGuard::end_if_dropped() const {
   if (!is_dropped()) return;
+  if (has_pool_gone_on()) end(1, "blockwork: the pool has gone on without this job\n");
   for (const std::string_view text :
        {std::string_view("blockwork: "), SequenceDir::start_is_dropped})
     std::ignore = write(STDERR_FILENO, text.data(), text.size());

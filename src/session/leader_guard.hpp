@@ -9,7 +9,8 @@
 // process if the program has ended. It also does so rather than wait with a file locked, since the
 // successor runs the same code and may need that lock. If the successor has failed meanwhile, the
 // lock may be why. The program cannot go on from where it was, so it is then started again.
-// The handler also ends the process if --from-start has begun a later start of the program.
+// The handler also ends the process if --from-start has begun a later start of the program, or
+// if its pool has gone on without it.
 
 #include "base/fd.hpp"
 #include "job/sequence_dir.hpp"
@@ -24,7 +25,7 @@ class LeaderGuard {
  public:
   // `claim` is the number of this leader's step after that job. `relaunch` may be null.
   LeaderGuard(const SequenceDir& dir, int job, std::size_t claim,
-              std::unique_ptr<Relaunch> relaunch);
+              std::unique_ptr<Relaunch> relaunch, const std::optional<PoolPlace>& pool);
   LeaderGuard(const LeaderGuard&) = delete;
   ~LeaderGuard();
 
@@ -39,6 +40,7 @@ class LeaderGuard {
   std::optional<session::Sequel> sequel_after(std::size_t step) const;  // nothing if there is none
   session::Sequel sequel() const;
   bool has_successor() const;
+  bool has_pool_gone_on() const;
   bool is_dropped() const;
   void end_if_dropped() const;
   std::int64_t last_sign_of_life() const;
@@ -53,6 +55,9 @@ class LeaderGuard {
   pid_t process_;
   std::string own_lock_;  // how /proc/locks shows an exclusive lock of this process
   std::unique_ptr<Relaunch> relaunch_;
+  Fd pools_folder_;  // likewise of registers
+  std::string pools_verdict_;
+  Duration delay_ = Timeouts::role_stall_timeout / 2;  // before which nobody else can have gone on
   std::vector<int> timers_;
   mutable std::atomic<bool> has_waited_ = false;
 };

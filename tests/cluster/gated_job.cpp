@@ -1,9 +1,14 @@
 // Goes round until the file GATE exists, so that a test decides how long it lasts. Then checks that
 // every block has heard from its neighbors exactly once in each iteration. With a second argument,
-// it does not claim to be self-contained.
+// it does not claim to be self-contained. Given GATE FILE TEXT, it stops itself after the job,
+// unless FILE exists, and then writes TEXT there.
+
+#include <unistd.h>
 
 #include <blockwork/blockwork.hpp>
+#include <csignal>
 #include <filesystem>
+#include <fstream>
 #include <thread>
 
 struct Count {
@@ -36,11 +41,18 @@ int main(int argc, char** argv) {
                                  earlier.iterations += later.iterations;
                                  earlier.heard += later.heard;
                                });
-  if (job.options().arguments.size() == 1) job.self_contained();
+  const std::vector<std::string> arguments = job.options().arguments;
+  if (arguments.size() != 2) job.self_contained();
   job.run([&](bw::Result& result) {
     const std::int64_t iterations = result.get(total).iterations / blocks;
     if (result.get(total).heard != blocks * iterations * (iterations + 1))
       throw bw::JobFailed("WRONG");
     result.notes["iterations"] = iterations;
   });
+  if (arguments.size() < 3) return 0;
+  if (!std::filesystem::exists(arguments[1])) {
+    std::ofstream(arguments[1]) << getpid();
+    raise(SIGSTOP);
+  }
+  std::ofstream(arguments[1]) << arguments[2];
 }

@@ -194,6 +194,20 @@ def test_the_stalled_writer_of_a_cancelled_job_does_not_publish_over_the_next(jo
     assert (jobs.folder / "catalog.csv").read_text() == later
 
 
+def test_nor_does_a_stalled_machine_run_the_rest_of_a_cancelled_program(jobs):
+    pool, told = start_pool(jobs), jobs.folder / "told"
+    open_gate(jobs)
+    first = submit(jobs, 1, "gate told first", program=GATED)
+    leader = int(wait_until(lambda: told.exists() and told.read_text(), "the program to stop"))
+    send_signal([pid for pid in children(pool.process.pid) if leader in with_descendants(pid)], signal.SIGSTOP)
+    first.process.send_signal(signal.SIGINT)
+    assert "cancelled" in first.outcome(1)["reason"]
+    submit(jobs, 2, "gate told second", program=GATED).outcome()
+    send_signal([leader], signal.SIGCONT)
+    wait_until(lambda: leader not in pool.processes(), "the program to end by itself")
+    assert told.read_text() == "second"
+
+
 def test_sigterm_to_one_machine_is_a_notice_to_its_job(jobs):
     pool, client = start_pool(jobs), gated(jobs)
     send_signal(agent := processes_of(pool, client, "m2")[:1], signal.SIGTERM)

@@ -14,6 +14,7 @@ from pathlib import Path
 
 import pytest
 from harness import BLOCKWORK, TIMEOUT_SECONDS, Jobs, blockwork, drill_answer, wait_until, words
+from pools import start_pool, submit
 from probe import Probe
 
 STRANGER = 65534  # as a user and as a group
@@ -350,3 +351,15 @@ def test_a_pipe_in_place_of_netcdfs_settings_hangs_nothing(jobs, name):
     for command in "synth 2,1,64,64 -o ocean.nc", "census ocean.nc -o eddies.nc --processes 1 --dir job":
         launcher = jobs.spawn([BLOCKWORK, *command.split()], jobs.folder / "job")
         assert launcher.wait() == 0, launcher.stderr
+
+
+@needs_root
+def test_another_account_can_neither_submit_nor_cancel(jobs):
+    pool = start_pool(jobs, 2)
+    (client := submit(jobs, 1, "gate", program=BLOCKWORK.parent / "gated_job")).wait_for_round(5)
+    for command in "drill --pool", "pool --cancel --dir", "pool --dir":
+        assert blockwork(command, pool.dir, cwd=jobs.folder, user=STRANGER).returncode == 2
+    (jobs.folder / "gate").touch()
+    client.outcome()
+    os.chown(pool.dir, STRANGER, -1)
+    assert submit(jobs, 2, "drill").wait() == 2 and os.listdir(pool.dir / "jobs") == ["1"]

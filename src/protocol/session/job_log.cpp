@@ -40,7 +40,7 @@ bool JobLog::refresh(Time now) {
     if (answer == Answer::unanswered) return false;
   }
   if (verdict_) return true;
-  const std::optional<Bytes> found = registers_.read(name_of_verdict());
+  const std::optional<Bytes> found = registers_.read(name_of_verdict(job_));
   if (found && !found->empty()) verdict_ = from_bytes<Verdict>(*found);
   return found.has_value();
 }
@@ -48,7 +48,7 @@ bool JobLog::refresh(Time now) {
 bool JobLog::settle(const Verdict& verdict) {
   if (verdict_) return true;
   const std::optional<Bytes> standing =
-      registers_.propose(name_of_verdict(), to_bytes(verdict), Durable::yes);
+      registers_.propose(name_of_verdict(job_), to_bytes(verdict), Durable::yes);
   if (standing) verdict_ = from_bytes<Verdict>(*standing);
   return standing.has_value();
 }
@@ -102,7 +102,7 @@ JobLog::Answer JobLog::try_append(Time now, Sequel sequel, const Bytes& next_job
   return lease_.try_finish(now, to_bytes(Step{next_job, sequel}));
 }
 
-std::string JobLog::name_of_verdict() const { return fmt::format("verdict-{}", job_); }
+std::string JobLog::name_of_verdict(int job) { return fmt::format("verdict-{}", job); }
 
 LatestJob::LatestJob(Registers& registers, std::string machine, std::uint64_t process,
                      int first_job)

@@ -76,10 +76,10 @@ class JobLog {
   // For a signal handler, which can use none of the above. The registers of what follows a job are
   // named by this prefix and a number from 1, and the last byte of each is the Sequel after it.
   static std::string prefix_of_steps(int job);
+  static std::string name_of_verdict(int job);
 
  private:
   Answer try_append(Time now, Sequel sequel, const Bytes& next_job);
-  std::string name_of_verdict() const;
 
   Registers& registers_;
   int job_;
