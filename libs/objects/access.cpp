@@ -55,14 +55,27 @@ Settings settings_of(const std::string& bucket) {
   }
 }
 
+std::string endpoint_of(const Profile& profile, const std::string& chosen) {
+  std::string endpoint =
+      first_of({chosen, variable("AWS_ENDPOINT_URL_S3"), variable("AWS_ENDPOINT_URL"),
+                profile["s3.endpoint_url"], profile["endpoint_url"]});
+  if (endpoint.ends_with('/')) endpoint.pop_back();
+  return endpoint;
+}
+
+void refuse_another_server_than_clients(const std::string& bucket) {
+  const std::string clients = variable(server_of_client_variable);
+  if (clients.empty() || clients == name_of_server()) return;
+  throw BadInput("s3://" + bucket + " is at " + clients + " for you, but at " + name_of_server() +
+                 " for the pool's machines. Give both the same AWS_ENDPOINT_URL or AWS_PROFILE");
+}
+
 Access find_access(const std::string& bucket) {
   Settings settings = settings_of(bucket);
   const Profile profile = Profile::read(settings["profile"]);
+  if (settings["endpoint"].empty()) refuse_another_server_than_clients(bucket);
   Access access;
-  access.endpoint =
-      first_of({settings["endpoint"], variable("AWS_ENDPOINT_URL_S3"), variable("AWS_ENDPOINT_URL"),
-                profile["s3.endpoint_url"], profile["endpoint_url"]});
-  if (access.endpoint.ends_with('/')) access.endpoint.pop_back();
+  access.endpoint = endpoint_of(profile, settings["endpoint"]);
   if (!access.endpoint.empty() && (!is_url(access.endpoint) || is_s3(access.endpoint))) {
     throw BadInput(
         "the endpoint of S3, as in AWS_ENDPOINT_URL, must begin with https:// or http://");
@@ -122,6 +135,12 @@ std::shared_ptr<const Access> look_up(const std::string& url,
 }
 
 }  // namespace
+
+std::string name_of_server() try {
+  return first_of({endpoint_of(Profile::read(""), ""), "AWS"});
+} catch (const BadInput&) {
+  return "the server of an unknown profile";
+}
 
 void set_alias(const std::string& alias, const std::string& settings) {
   Shared<State>::with([&](State& state) {

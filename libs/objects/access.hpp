@@ -30,6 +30,13 @@ struct Access {
 // See bw::set_bucket_alias.
 void set_alias(const std::string& alias, const std::string& settings);
 
+// The server that an s3:// path means in this process, in words.
+std::string name_of_server();
+
+// A pool's machine has the client's name_of_server() here, and refuses a path that would mean
+// another server than the client's.
+inline constexpr const char* server_of_client_variable = "BLOCKWORK_S3_OF_CLIENT";
+
 // It is remembered until the variables change or the keys are about to expire. Throws BadInput.
 std::shared_ptr<const Access> access_to(const std::string& url);
 

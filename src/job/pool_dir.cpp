@@ -14,7 +14,7 @@ constexpr std::string_view name_of_secret = "pool-secret";
 
 Bytes bytes_of(const JobRequest& request) {
   return to_bytes(static_cast<const Program&>(request), request.server_key, request.machines,
-                  request.serial);
+                  request.serial, request.object_server, request.umask);
 }
 
 }  // namespace
@@ -116,7 +116,8 @@ JobRequest PoolDir::read(Hash request) const {
     throw JobFailed(file_of(request).string() + " is damaged or gone; submit the job again");
   JobRequest found;
   Reader reader(bytes);
-  reader(static_cast<Program&>(found), found.server_key, found.machines, found.serial);
+  reader(static_cast<Program&>(found), found.server_key, found.machines, found.serial,
+         found.object_server, found.umask);
   return found;
 }
 

@@ -20,8 +20,10 @@ struct JobRequest : Program {
   // If this is not empty, the program is a fork server (session/fork_server.hpp). A machine keeps
   // it for the next job that has the same text here.
   std::string server_key;
-  int machines = 1;          // that were present when it was written
-  std::uint64_t serial = 0;  // a random number
+  int machines = 1;           // that were present when it was written
+  std::uint64_t serial = 0;   // a random number
+  std::string object_server;  // the client's objects::name_of_server()
+  std::uint32_t umask = 0;    // likewise the client's
 };
 
 class PoolDir {

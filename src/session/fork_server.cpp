@@ -3,10 +3,13 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <sys/socket.h>
+#include <sys/stat.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
 #include <csignal>
+
+#include "objects/access.hpp"
 
 namespace bw::session {
 
@@ -20,6 +23,8 @@ void become(const Program& program, const Task& task) {
   sigemptyset(&none);
   sigprocmask(SIG_SETMASK, &none, nullptr);
   setenv(handover_variable, task.handover.c_str(), 1);
+  setenv(objects::server_of_client_variable, task.object_server.c_str(), 1);
+  umask(task.umask);
   setenv("PYTHONHASHSEED", "0", /*replace=*/0);  // All machines must agree on a string's hash().
   setenv("PWD", program.cwd.c_str(), 1);
   std::vector<std::string> words = program.command;
@@ -63,6 +68,7 @@ void ForkServer::start(const Task& task) {
   std::string packet = task.handover;
   for (const fs::path& path : {task.out, task.err, task.payload, task.result})
     packet += '\0' + path.string();
+  packet += '\0' + task.object_server + '\0' + std::to_string(task.umask);
   child_ = 0;
   send(socket_.get(), packet.data(), packet.size(), MSG_NOSIGNAL);  // fails only if it has died
 }

@@ -16,6 +16,8 @@ namespace bw::session {
 struct Task {
   std::string handover;
   fs::path out, err, payload, result;
+  std::string object_server;  // these two are as in the JobRequest
+  std::uint32_t umask = 0;
 };
 
 // For a child of spawn(): replaces it with the program, which prints into the task's files.

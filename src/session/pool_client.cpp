@@ -3,11 +3,13 @@
 #include <fmt/format.h>
 
 #include <blockwork/detail/pool.hpp>
+#include <fstream>
 
 #include "job/lease_keeper.hpp"
 #include "job/program_dir.hpp"
 #include "job/stop_signals.hpp"
 #include "launcher/printing.hpp"
+#include "objects/access.hpp"
 #include "runtime/descendants.hpp"
 #include "session/pool_progress.hpp"
 #include "storage/permissions.hpp"
@@ -154,12 +156,20 @@ class Submission {
   Time answered_at_{};
 };
 
+// umask() could tell it only by changing it, while other threads may be making files.
+std::uint32_t own_umask() {
+  std::ifstream status("/proc/self/status");
+  for (std::string line; std::getline(status, line);) {
+    if (line.starts_with("Umask:")) return std::stoi(line.substr(6), nullptr, 8);
+  }
+  return 077;
+}
+
 detail::PoolOutcome run_in(const std::string& cwd, const PoolDir& pool,
                            const detail::PoolJob& job) {
-  const JobRequest request{{job.executable, job.command, cwd},
-                           job.server_key,
-                           pool.resources().machines,
-                           random_number()};
+  const JobRequest request{{job.executable, job.command, cwd}, job.server_key,
+                           pool.resources().machines,          random_number(),
+                           objects::name_of_server(),          own_umask()};
   Submission submission(pool, request, job.payload);
   submission.await(job.on_progress);
   return submission.outcome();

@@ -54,8 +54,13 @@ void ProgramRunner::launch(Hash hash) {
   const JobRequest request = pool_.read(hash);
   const auto file = [&](std::string_view kind) { return pool_.file_of(job_, name(), kind); };
   // A payload is code, so it is not reached by a name that another account could give away.
-  const Task task{prepare(request).text(), file("out"), file("err"),
-                  for_children(through_held(pool_.payload_of(hash))), file("result")};
+  const Task task{prepare(request).text(),
+                  file("out"),
+                  file("err"),
+                  for_children(through_held(pool_.payload_of(hash))),
+                  file("result"),
+                  request.object_server,
+                  request.umask};
   if (request.server_key.empty()) {
     child_ = spawn({}, [&] {
       checked(dup2(storage::File("/dev/null", O_RDONLY).fd(), STDIN_FILENO), "start a program");

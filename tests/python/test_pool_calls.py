@@ -10,6 +10,7 @@ import pandas as pd
 import pytest
 import xarray as xr
 from harness import Jobs, blockwork
+from object_store import ObjectStore
 from pools import start_pool
 
 import blockwork as bw
@@ -181,6 +182,79 @@ def test_an_array_whose_file_has_been_replaced_is_not_given_its_old_coordinates(
     os.replace("new.nc", "sst.nc")
     with pytest.raises(bw.BadInput, match="open"):
         bw.reduce(sst, "mean", dim="time")
+
+
+def write_and_open(kind, path, value):
+    cells = np.full((4, 6), float(value))
+    if kind == "mapped":
+        cells.tofile(path)
+        return np.memmap(path, "f8", "r", shape=cells.shape)
+    group = "ocean" if kind == "in a group" else None
+    xr.DataArray(cells, dims=["y", "x"], name="sst").to_netcdf(path, group=group)
+    return xr.open_dataarray(path, group=group, chunks={"y": 2} if kind == "under Dask" else None)
+
+
+@pytest.mark.parametrize("kind", ["mapped", "NetCDF", "under Dask", "in a group"])
+@pytest.mark.parametrize("moment", ["before the call", "while it is queued"])
+def test_an_array_that_holds_its_file_open_is_not_read_from_another_of_that_name(monkeypatch, kind, moment):
+    def replace_and_run(*arguments, run=bw._engine.run_on_pool):
+        os.replace("new.nc", "held.nc")
+        return run(*arguments)
+
+    held = write_and_open(kind, "held.nc", 1)
+    assert float(bw.reduce(held, "sum", self_contained=True)) == 24
+    getattr(write_and_open(kind, "new.nc", 2), "close", bool)()
+    if moment == "before the call":
+        os.replace("new.nc", "held.nc")
+    else:
+        monkeypatch.setattr(bw._engine, "run_on_pool", replace_and_run)
+    with pytest.raises(bw.BadInput, match="held.nc was replaced.* again"):
+        bw.reduce(held, "sum", self_contained=True)
+
+
+def test_a_result_that_was_written_again_is_read_while_the_earlier_one_is_still_open(sst):
+    results = []
+    for factor in (1, 2):
+        results.append(bw.compute((sst.chunk(time=3) * factor).to_dataset(), "out.nc").sst)
+        assert float(results[-1][0, 0, 0]) == factor * float(sst[0, 0, 0])
+    assert float(bw.reduce(results[-1], "max")) == 2 * float(sst.max())
+
+
+def test_a_step_is_not_declared_again_from_a_large_array_that_has_changed_since():
+    axes = {"time": [0., 1.], "y": np.arange(8.), "x": np.arange(8.)}
+    still = xr.DataArray(np.zeros((2, 8, 8)), coords=axes)
+    job, seeds = bw.Job.like(still), np.full(140_000, 2.)
+    job.load(lambda block: None, rereadable=True)
+    job.self_contained()
+    moved = job.advect(still, still, seeds, seeds, step=1)
+    assert (job.run().get(moved).x == 2).all()
+    seeds += 1
+    with pytest.raises(bw.BadInput, match="another one on the pool's machines"):
+        job.run()
+
+
+def test_a_bucket_is_not_looked_for_on_another_server_than_the_clients(jobs, s3, sst, tmp_path, monkeypatch):
+    own = start_pool(jobs, 1)
+    s3.upload(tmp_path / "sst.nc", "s3://bucket/sst.nc")
+    census = "census --synthetic 2,1,64,96 -o s3://bucket/eddies.csv --pool", own.dir
+    with ObjectStore(tmp_path / "other") as other, monkeypatch.context() as notebook:
+        notebook.setenv("AWS_ENDPOINT_URL", other.endpoint)
+        with pytest.raises(bw.BadInput, match="the same AWS_ENDPOINT_URL"):
+            bw.reduce(sst, "mean", "time", output="s3://bucket/mean.nc", pool=own.dir)
+        assert "the same AWS_ENDPOINT_URL" in blockwork(*census).stderr
+    assert len(s3.list()) == 1
+    assert float(bw.reduce(bw.open("s3://bucket/sst.nc", "sst"), "max", pool=own.dir)) == float(sst.max())
+    assert blockwork(*census).returncode == 0
+
+
+def test_outputs_follow_the_clients_umask(pool, sst):
+    usual = os.umask(0o077)
+    try:
+        bw.reduce(sst, "mean", "time", output="mean.nc")
+        assert blockwork("census --synthetic 2,1,64,96 -o eddies.csv --pool", pool.dir).returncode == 0
+    finally:
+        os.umask(usual)
+    assert [os.stat(name).st_mode & 0o777 for name in ("mean.nc", "eddies.csv")] == [0o600] * 2
 
 
 def test_a_script_is_sent_to_the_pool_from_its_command_line(jobs, pool, script):

@@ -5,7 +5,6 @@ import functools
 import importlib
 import inspect
 import io
-import mmap
 import pickle
 import random
 import sys
@@ -22,7 +21,9 @@ from .._fingerprint._digest import Digest
 from .._plans._block import Answer, Merged
 from .._plans._grid import Grid
 from .._reading._datasets import Dataset, Variable
+from .._reading._xarray import _NETCDF
 from .._workers._random import _generator_behind, _seeder_of
+from ._held_files import HeldByXarray, recipe_of_map
 
 
 def _handle(kind: type, attributes: dict[str, Any]) -> Any:
@@ -38,24 +39,6 @@ def _links(targets: list[list[int]]) -> Any:
 
 def _cached(function: Any, parameters: dict[str, Any]) -> Any:
     return functools.lru_cache(**parameters)(function)
-
-
-def _mapped(file: tuple, shape: tuple, dtype: np.dtype, offset: int, strides: tuple) -> np.memmap:
-    whole = np.memmap(*file)
-    view = np.ndarray.__new__(np.memmap, shape, dtype, whole, offset, strides)
-    vars(view).update(vars(whole))
-    return view
-
-
-def _recipe_of_map(view: np.memmap) -> Any:
-    """Pickle would copy the file's contents, and lose what callbacks write."""
-    whole: Any = view
-    while isinstance(whole.base, np.ndarray):
-        whole = whole.base
-    if not isinstance(whole.base, mmap.mmap) or not whole.filename or whole.mode == "c":
-        return NotImplemented
-    file = whole.filename, "u1", "r" if whole.mode == "r" else "r+", whole.offset, whole.nbytes
-    return _mapped, (file, view.shape, view.dtype, view.ctypes.data - whole.ctypes.data, view.strides)
 
 
 def _is_analysts_code(value: Any) -> bool:
@@ -76,6 +59,7 @@ class Freezer(cloudpickle.Pickler):
         self.code: list[Any] = []  # the analyst's functions, classes and modules that it has met
         self.libraries: set[str] = set()  # the modules of the other functions
         self.opened: list[Any] = []  # what the machines will open again
+        self.in_netcdf: list[Any] = []  # xarray's arrays
         self._generators: dict[int, Any] = {}
 
     def reducer_override(self, value: Any) -> Any:
@@ -99,7 +83,9 @@ class Freezer(cloudpickle.Pickler):
         if type(value).__name__ == "_lru_cache_wrapper" and value.__module__ == "__main__":
             return _cached, (value.__wrapped__, value.cache_parameters())
         if isinstance(value, np.memmap):
-            return _recipe_of_map(value)
+            return recipe_of_map(value)
+        if type(value).__name__ in _NETCDF:
+            self.in_netcdf.append(value)
         is_ours = any(str(kind.__module__).partition(".")[0] == "blockwork" for kind in type(value).__mro__)
         if is_ours and (recipe := getattr(value, "__dict__", {}).get("_recipe")):
             is_extended = is_analysts(type(value).__module__) or value is self._job
@@ -142,6 +128,7 @@ class Fingerprint:
         sent = set(map(id, freezer.code))
         self._names = {name: one for name, one in vars(sys.modules["__main__"]).items() if id(one) in sent}
         self._generators = np.random.get_bit_generator(), random.getstate()
+        self._files = HeldByXarray(freezer.in_netcdf)
 
     def check(self, steps: Any) -> None:
         """On a machine, which it first gives the imports, names and shared generators that the client had."""
@@ -150,10 +137,12 @@ class Fingerprint:
         vars(sys.modules["__main__"]).update(self._names)  # Workers pickle the class of a state by its name.
         np.random.set_bit_generator(self._generators[0])
         random.setstate(self._generators[1])
+        self._files.hold()
         if _DigestOfThawed(self._left_out).of(self._parts, steps) != self._hash:
             raise BadInput("the job is another one on the pool's machines, which import your modules and open your "
                            "files afresh. If you have edited one of those, reload it or open it again. If you have "
-                           "set a variable inside a module, pass its value to your function instead")
+                           "set a variable inside a module, pass its value to your function instead. If you have "
+                           "changed an array since you gave it to a step, give the step a copy")
 
 
 def thaw(unpickler: pickle.Unpickler) -> Any:

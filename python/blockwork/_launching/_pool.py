@@ -104,7 +104,7 @@ def _payload(task: Any, job: Any, is_self_contained: bool) -> bytes:
         raise BadInput(f"`{freezer.code[0].__name__}` is your own code, and a pool's machines do not see what this "
                        "process has set in a package or in its environment. If the job takes nothing from there, say "
                        f"so with {'self_contained=True' if job is None else 'job.self_contained()'}")
-    freezer.dump(Fingerprint(freezer, job._left_out if job else (), job and job._calls))
+    freezer.dump(Fingerprint(freezer, job._left_out if job else (), job and (job._calls, job._identity)))
     freezer.advance_generators()
     freezer.file.write(hashlib.sha256(freezer.file.getbuffer()).digest())
     return freezer.file.getvalue()

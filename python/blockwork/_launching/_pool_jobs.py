@@ -56,7 +56,7 @@ def _run_on_machine(job: Any, template: Any, steps: list[Step], finish: Any, opt
                     check: Callable[[Any], None]) -> tuple:
     job.grid._dimensions.template = template
     _declare_again(job, steps)
-    check(job._calls)
+    check((job._calls, job._identity))
     result = job.run(finish, **options)
     return ({name: one for name, one in vars(result).items() if name not in ("_grid", "_result")},
             [_frozen_value(result, handle) for step in steps for handle in _handles_in(step.returned)],

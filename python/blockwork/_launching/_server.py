@@ -73,8 +73,10 @@ def _frozen_error(error: BaseException) -> bytes:
 
 def _become_job(packet: bytes) -> int:
     """Returns the exit status."""
-    handover, out, err, payload, result = map(os.fsdecode, packet.split(b"\0"))
+    handover, out, err, payload, result, object_server, umask = map(os.fsdecode, packet.split(b"\0"))
     os.environ[_node.HANDOVER_VARIABLE] = handover
+    os.environ["BLOCKWORK_S3_OF_CLIENT"] = object_server
+    os.umask(int(umask))
     for stream, path in enumerate([os.devnull, out, err]):
         os.dup2(file := os.open(path, os.O_RDWR | os.O_CREAT | os.O_APPEND, 0o600), stream)
         os.close(file)

@@ -125,6 +125,12 @@ def refuse_replaced_by_xarray(stack: list[Any]) -> None:
             raise BadInput(f"{path} was replaced after xarray had opened it: {OPEN_AGAIN}")
 
 
+def is_held_open(leaf: Any) -> bool:
+    """Whether xarray would read this array of NetCDF through an earlier opening, and not by its path."""
+    manager = leaf.datastore._manager
+    return getattr(manager, "_key", None) in getattr(manager, "_cache", ())
+
+
 class ReplacementCheck:
     """Looks once at the files that this process holds open."""
 
@@ -156,11 +162,13 @@ class ReplacementCheck:
                 return True
         if "://" in path:
             return all(leaf.shape or [0]) and _has_other_cells(leaf, stored, _some_rows(leaf.shape))
-        manager = leaf.datastore._manager
-        return manager._key in manager._cache and self._holds_another_file(leaf, path, stored)
+        return is_held_open(leaf) and self.holds_another_file(leaf, path, stored)
 
-    def _holds_another_file(self, leaf: Any, path: str, stored: Any) -> bool:
-        """netCDF does not tell which descriptor is its own. So if the script holds both files, cells must decide."""
+    def holds_another_file(self, leaf: Any, path: str, stored: Any) -> bool:
+        """netCDF does not tell which descriptor is its own. So if the script holds both files, cells must decide.
+
+        `stored` is None if the engine cannot read the variable, and then it is enough that it holds both.
+        """
         about = os.stat(path)
         if (about.st_dev, about.st_ino) not in self._inodes:
             return True
@@ -168,8 +176,8 @@ class ReplacementCheck:
             return False
         is_recent = not is_old(path)
         if f"{os.path.realpath(path)} (deleted)" in self._names or (is_recent and self._may_hold_moved(leaf, path)):
-            return _has_other_cells(leaf, stored, _all_planes(leaf.shape))
-        return is_recent and _has_other_cells(leaf, stored, _some_rows(leaf.shape))
+            return stored is None or _has_other_cells(leaf, stored, _all_planes(leaf.shape))
+        return is_recent and stored is not None and _has_other_cells(leaf, stored, _some_rows(leaf.shape))
 
     def _may_hold_moved(self, leaf: Any, path: str) -> bool:
         """Whether xarray has this path open twice, and the process has a NetCDF file that is under none of xarray's."""

@@ -1,0 +1,96 @@
+"""A client reads a file that it has open or mapped, whatever has taken its name since. A pool goes by the name.
+
+So the client makes sure that the name still leads to its file, and each machine that it has opened that version.
+"""
+
+import contextlib
+import functools
+import mmap
+import os
+from collections.abc import Iterable
+from typing import Any
+
+import numpy as np
+
+from .. import _engine
+from .._errors import BadInput
+from .._fingerprint._identity import paths_of_leaf
+from .._reading._age import is_old
+from .._reading._lazy import NOT_RECOGNISED
+from .._reading._replaced import OPEN_AGAIN, ReplacementCheck, is_held_open
+from .._reading._xarray import path_of
+
+
+def _version(path: str, is_written: bool = False) -> Any:
+    """Some file systems give a file another inode on each host, but the time of one that is written says nothing."""
+    about = os.stat(path)
+    return about.st_ino if is_written else (about.st_size, about.st_mtime_ns)
+
+
+def _replaced(path: str, remedy: str = "map it again") -> BadInput:
+    return BadInput(f"{path} was replaced or changed after you had opened it, and a pool's machines would read the new "
+                    f"one: {remedy}")
+
+
+def _is_mapped_at(address: int, path: str) -> bool:
+    """Either sign will do, since an overlay shows another inode here, and a hard link another name."""
+    with open("/proc/self/maps", "rb") as maps:
+        for line in maps:
+            addresses, _, _, _, inode, *name = line.rstrip(b"\n").split(maxsplit=5)
+            first, end = (int(one, 16) for one in addresses.split(b"-"))
+            if first <= address < end:
+                return os.path.exists(path) and (
+                    int(inode) == os.stat(path).st_ino or name == [os.fsencode(os.path.realpath(path))])
+    return False
+
+
+def _mapped(file: tuple, version: Any, shape: tuple, dtype: np.dtype, offset: int, strides: tuple) -> np.memmap:
+    def check() -> None:
+        if _version(file[0], is_written=file[2] != "r") != version:
+            raise _replaced(file[0])
+
+    check()  # NumPy would lengthen a file that is too short.
+    whole = np.memmap(*file)
+    check()
+    view = np.ndarray.__new__(np.memmap, shape, dtype, whole, offset, strides)
+    vars(view).update(vars(whole))
+    return view
+
+
+def recipe_of_map(view: np.memmap) -> Any:
+    """Pickle would copy the file's contents, and lose what callbacks write."""
+    whole: Any = view
+    while isinstance(whole.base, np.ndarray):
+        whole = whole.base
+    if not isinstance(whole.base, mmap.mmap) or not whole.filename or whole.mode == "c":
+        return NotImplemented
+    if not _is_mapped_at(whole.ctypes.data, whole.filename):
+        raise _replaced(whole.filename)
+    file = whole.filename, "u1", "r" if whole.mode == "r" else "r+", whole.offset, whole.nbytes
+    return _mapped, (file, _version(whole.filename, is_written=whole.mode != "r"), view.shape, view.dtype,
+                     view.ctypes.data - whole.ctypes.data, view.strides)
+
+
+class HeldByXarray:
+    """The local NetCDF files that the client has open beneath some of xarray's arrays."""
+
+    def __init__(self, leaves: Iterable[Any]) -> None:
+        self._held = [(leaf, path, _version(path)) for leaf in filter(is_held_open, leaves)
+                      for path in paths_of_leaf(leaf)]
+        check, inspected = ReplacementCheck(), functools.cache(lambda path: _engine.Dataset([path]).files()[0])
+        for leaf, path, _ in self._held:
+            if is_old(path):
+                continue
+            stored = None
+            with contextlib.suppress(BadInput, *NOT_RECOGNISED):
+                if path_of(leaf) and len(leaf.shape) <= 4:
+                    stored = inspected(path).variable(leaf.variable_name)
+            if check.holds_another_file(leaf, path, stored):
+                raise _replaced(path, OPEN_AGAIN)
+
+    def hold(self) -> None:
+        """On a machine, which from then on notices a replacement as any script does."""
+        for leaf, path, version in self._held:
+            leaf.datastore._manager.acquire()
+            if _version(path) != version:
+                raise _replaced(path, OPEN_AGAIN)
