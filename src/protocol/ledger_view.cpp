@@ -47,8 +47,11 @@ void LedgerView::learn(Record record, Notes notes) {
     status_seen_at_.reset();
     status_stalled_for_ = {};
   }
-  // A job of which a holder has just given a sign is not deserted.
-  if (record_.view && record.holder_signs != record_.holder_signs)
+  // A job of which a holder has just given a sign is not deserted. Nor is one that any other node
+  // has changed: a member reads no status while it gets replies, and may be handed the role.
+  const bool is_own_takeover = record.version == record_.version + 1 &&
+                               record.view->coordinator.instance == context_.self.instance;
+  if (record_.view && (record.holder_signs != record_.holder_signs || !is_own_takeover))
     first_written_at_ = Duration::min();
   if (write_ == Write::unsure) write_ = Write::idle;
   failed_swaps_ = 0;

@@ -453,6 +453,11 @@ TEST(Progress, ANewCoordinatorUpdatesAMemberThatOnlyAnswersProbes) {
 // m4 is cut off from the new coordinator alone, and the old one relays its heartbeats.
 TEST(Progress, AMemberThatGetsRepliesButNoRecordCatchesUp) { expect_no_violation(30935453); }
 
+// It had joined late, and gave up a commit after a pause of 9 s.
+TEST(Progress, AMemberThatIsHandedTheRoleDoesNotTakeTheJobForDeserted) {
+  expect_no_violation(49000029272);
+}
+
 // The larger side lacks a replica, and hears the smaller side's coordinator, which cannot hear it.
 TEST(Progress, TheSideWithTheReplicasKeepsTheRoleInAOneWayPartition) {
   for (const std::uint64_t seed : {50261493, 50886348}) expect_no_violation(seed);
