@@ -11,12 +11,11 @@ import numpy as np
 import pandas as pd
 import pytest
 import xarray as xr
-import zarr
 from harness import ROOT
 from scipy import ndimage
 
 import blockwork as bw
-from blockwork._reading import _age, _versions
+from blockwork._reading import _age, _versions, _xarray
 
 pytestmark = pytest.mark.filterwarnings("ignore:Consolidated metadata")
 
@@ -46,21 +45,45 @@ def assert_right(field, **options):
     np.testing.assert_array_equal(bw.reduce(field, "max", dim="x", **{"processes": 1} | options), field.max("x"))
 
 
-@pytest.mark.parametrize("package, version", [(xr, "2099.1.0"), (xr, "2026.9.1.dev3"), (dask, "2024.8.0"),
-                                              (zarr, "4.0.0")])
+@pytest.mark.parametrize("package, version", [(xr, "2099.1.0"), (xr, "2026.9.1.dev3"), (dask, "2024.8.0")])
 def test_an_untested_version_takes_the_public_route(monkeypatch, package, version):
     write(flow(), "flow.nc")
     write(flow(), "flow.zarr")
     catalog = bw.census("flow.nc", processes=1)
-    for private in "_reading._xarray.Files._translate", "_eddies._census_in_place._find_files":
+    for private in "_reading._lazy.Expression.read", "_eddies._census_in_place._find_files":
         monkeypatch.setattr(f"blockwork.{private}", lambda *_: pytest.fail("private parts were translated"))
+    if package is xr:  # as if its wrappers had another meaning
+        monkeypatch.setattr("blockwork._reading._lazy.View.then", lambda view, decode: view)
     monkeypatch.setattr(package, "__version__", version)
     stored = xr.open_zarr("flow.zarr").u
+    assert_right(xr.open_dataset("flow.nc").u[1:, ::-1], machines=3, kill="m1@1", blocks={"time": 3, "x": 2})
+    assert_right(stored - stored.roll(time=1))
+    assert_right(stored * 2)
     with pytest.warns(UserWarning, match=f"not tested with {package.__name__} {version}"):
-        assert_right(xr.open_dataset("flow.nc").u[1:, ::-1], machines=3, kill="m1@1", blocks={"time": 3, "x": 2})
-        assert_right(stored - stored.roll(time=1))
-    with pytest.warns(UserWarning, match="not tested with"):
         pd.testing.assert_frame_equal(bw.census(xr.open_dataset("flow.nc"), processes=1), catalog, check_exact=True)
+
+
+SELECTIONS = [lambda u: u, lambda u: u[1], lambda u: u[::2, 20:3:-3, [7, 1, 1, 30]], lambda u: u[:, 5, 6],
+              lambda u: u.transpose("x", "time", "y")[3:9], lambda u: u[[2], :, 4]]
+
+
+@pytest.mark.parametrize("chunks", [None, {"time": 1, "x": 16}])
+@pytest.mark.parametrize("engine", ["netcdf4", "h5netcdf", "scipy", "zarr"])
+@pytest.mark.filterwarnings("ignore:The specified chunks")
+def test_on_that_route_the_engine_still_reads_the_files(monkeypatch, engine, chunks):
+    write(flow(), path := "flow.zarr" if engine == "zarr" else "flow.nc", engine=engine)
+    expected = xr.load_dataset(path, engine=engine).u
+    monkeypatch.setattr(xr, "__version__", "2099.1.0")
+    u = xr.open_dataset(path, engine=engine, chunks=chunks).u
+    (files := _xarray.Files()).add([u])
+    *_, leaf = next(_xarray.stacks_under(u.variable._data))
+    monkeypatch.setattr(type(leaf), "__getitem__", lambda *_: pytest.fail("xarray read the file"))
+    for select in SELECTIONS:
+        view = files.view_of(select(u))
+        np.testing.assert_array_equal(view.read([0] * len(view.shape), view.shape), select(expected), strict=True)
+        lower = [size // 3 for size in view.shape]
+        part = select(expected)[tuple(map(slice, lower, view.shape))]
+        np.testing.assert_array_equal(view.read(lower, view.shape), part)
 
 
 def test_that_route_keeps_a_mask_that_the_chunks_of_dask_have(monkeypatch):

@@ -70,7 +70,7 @@ def _functions_of(translated: Any) -> list[Any]:
     return list(translated.decoders) if isinstance(translated, View) else []
 
 
-def _is_covered(source: Any, files: Files) -> bool:
+def is_covered(source: Any, files: Files) -> bool:
     if isinstance(source, (Variable, str, os.PathLike)):  # only a callback could read a declared path
         return True
     if _opaque.is_dask_array(cells := cells_of(source)) and _opaque.has_opaque_source(cells):
@@ -79,11 +79,11 @@ def _is_covered(source: Any, files: Files) -> bool:
         (digest := Digest()).of(_functions_of(translated))  # the job's own digest has not looked inside
         return _has_only_known_code(digest)
     if not hasattr(cells, "dask"):
-        return _is_in_memory(cells)
+        return translated is not None or _is_in_memory(cells)
     return translated is not None and all(
         _is_in_memory(one) or _is_read_by_engine(one, files) for one in _graphs.arrays_under(cells))
 
 
 def are_covered(sources: Iterable[Any], files: Files, digest: Digest) -> bool:
     """`digest` has hashed the sources, and the arguments of the job's steps."""
-    return _has_only_known_code(digest) and all(_is_covered(source, files) for source in sources)
+    return _has_only_known_code(digest) and all(is_covered(source, files) for source in sources)

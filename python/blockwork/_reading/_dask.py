@@ -25,6 +25,7 @@ import numpy as np
 
 from .._plans import _fields
 from . import _graphs, _versions
+from ._backend import DecodedByXarray
 from ._coarsened import Coarsened, factors_of
 from ._datasets import selection_of
 from ._lazy import (NOT_RECOGNISED, Boundaries, Corner, Expression, Indexed, LazyArray, Picked, View, is_stored,
@@ -105,8 +106,8 @@ def _joined(chunks: dict[tuple[int, ...], np.ndarray]) -> tuple[np.ndarray, Chun
 class _ForGetter:
     """Stands in a graph for an array that xarray has opened."""
 
-    def __init__(self, view: View | Picked, dtype: np.dtype, otherwise: Any) -> None:
-        self._view, self._otherwise = view, otherwise
+    def __init__(self, view: LazyArray, dtype: np.dtype, otherwise: Any) -> None:
+        self._view, self._otherwise = view, view.wrapped if isinstance(view, DecodedByXarray) else otherwise
         self.shape, self.ndim, self.dtype = view.shape, len(view.shape), dtype
 
     def __getitem__(self, key: Any) -> np.ndarray:
@@ -183,7 +184,7 @@ def _copying_layer(layer: Any) -> Any:
             return _GivingCopies(_graphs.unboxed(value)) if _is_in_memory(value) else value
         if isinstance(key, tuple) and isinstance(chunk := _graphs.unboxed(value), np.ndarray):
             return _copy_of, chunk
-        if _versions.untested() or type(task := _with_copies(value)).__name__ != "Task" or task is value:
+        if not _versions.is_tested("dask") or type(task := _with_copies(value)).__name__ != "Task" or task is value:
             return value
         return type(task)(key, _detached, task)
 
@@ -227,7 +228,7 @@ def _on_copies(graph: Any) -> Any:
                if type(layer) is MaterializedLayer and (not graph.dependencies[name] or name in layer)
                and (safe := _copying_layer(layer)) is not None}
     # One level may be all that is used of a large chunk, so what is only sliced is copied after that.
-    waiting = [] if _versions.untested() else [name for name in copying if is_harmless(name)]
+    waiting = [name for name in copying if is_harmless(name)] if _versions.is_tested("dask") else []
     while waiting:
         users = graph.dependents[name := waiting.pop()]
         if name in copying and users and all(map(is_slicing, users)):
@@ -306,7 +307,7 @@ class Translator:
         is_read_once: whether the job reads each cell only once, and so gains nothing by having the result beforehand.
     """
 
-    def __init__(self, array: Any, view_of: Callable[[Any], View | Picked],
+    def __init__(self, array: Any, view_of: Callable[[Any], LazyArray],
                  computed: dict[str, dict[tuple, np.ndarray]],
                  reading: Callable[[list[Any]], contextlib.AbstractContextManager], is_read_once: bool = False) -> None:
         self._array, self._graph, self._is_read_once = array, array.dask, is_read_once
@@ -314,9 +315,10 @@ class Translator:
         self._translate = functools.cache(self._translate)
         self._max_bytes: dict[str, float] = {}
 
-    def lazy_array(self) -> LazyArray:
+    def lazy_array(self, may_translate: bool) -> LazyArray:
         self._compute_small_results()
         with contextlib.suppress(Exception):  # a task may raise anything when it is given a probe
+            require(may_translate)
             translated, _ = self._translate(self._array.name)
             if translated.shape == self._array.shape:
                 return translated

@@ -1,9 +1,9 @@
-"""The one gate before the private parts of xarray, Dask and Zarr decide what a job reads.
+"""The one gate before we take the private wrappers of xarray, and the layers of Dask, to mean what they did.
 
-`_xarray`, `_dask` and `_census_in_place` translate those parts into reads of our own. Another version
-may give them another meaning under the same names, which no error would show. So with such a version
-xarray reads the cells itself, and the census copies its Dataset. Checks that can only refuse a job,
-as in `_replaced`, `_remote` and `_digest`, are not gated: they are what keeps that route safe.
+`_xarray` and `_dask` translate those into reads of our own. Another version may give them another meaning under the
+same names, which no error would show. So such a version runs its own wrappers and tasks, above the engine's reader
+(see `_backend`). Zarr needs no gate, since the engine reads its format and takes only a store's place from it. Checks
+that can only refuse a job, as in `_replaced`, `_remote` and `_digest`, are not gated either.
 """
 
 import re
@@ -12,11 +12,11 @@ import sys
 from .._errors import warn
 
 # The oldest and newest series with which the tests pass. To extend one, change it here and in the
-# `test` extra of pyproject.toml, and run `make test-python`. See journal/one-route.md.
-TESTED = {"xarray": ((2025, 7), (2026, 12)), "dask": ((2025, 7), (2027, 1)), "zarr": ((3, 1), (3, 5))}
+# `test` extra of pyproject.toml, and run `make test-versions`. See journal/unknown-versions.md.
+TESTED = {"xarray": ((2025, 7), (2026, 12)), "dask": ((2025, 7), (2027, 1))}
 
 
-def _is_tested(package: str) -> bool:
+def is_tested(package: str) -> bool:
     """One that is not imported has made none of the script's arrays."""
     if package not in sys.modules:
         return True
@@ -28,7 +28,7 @@ def _is_tested(package: str) -> bool:
 def untested() -> str | None:
     """Names a package whose private parts must not be trusted, and the remedy."""
     for package, (oldest, newest) in TESTED.items():
-        if not _is_tested(package):
+        if not is_tested(package):
             return (f"Blockwork was not tested with {package} {getattr(sys.modules[package], '__version__', '')}, but "
                     f"only with {oldest[0]}.{oldest[1]} to {newest[0]}.{newest[1]}")
     return None

@@ -3,8 +3,8 @@
 Such a variable is a stack of wrappers, or a graph of Dask (see `_dask`), above arrays in files. If
 the wrappers only decode, index and transpose, the stack is translated into a lazy array: the stored
 values come from the engine, and are decoded by xarray's own functions. This looks at xarray's
-private parts, so whatever it does not recognise is left to xarray, as is everything unless `_versions`
-knows them.
+private parts, so whatever it does not recognise is left to xarray. Unless `_versions` knows them, xarray
+runs the wrappers itself, above the engine's reader (see `_backend`).
 """
 
 import atexit
@@ -20,6 +20,7 @@ import numpy as np
 
 from .. import _engine
 from . import _urls, _versions
+from ._backend import DecodedByXarray
 from ._dask import ComputedByDask, Translator
 from .._errors import BadInput
 from .._fingerprint._identity import is_url, normalised, paths_of_leaf, stacks_under
@@ -94,7 +95,8 @@ def _array_in_file(leaf: Any) -> tuple[str, str | None]:
         return _path_of_zarr(leaf._array), None
     require(type(leaf).__name__ in _NETCDF)
     manager = leaf.datastore._manager
-    require(manager._mode == "r" and getattr(leaf.datastore, "_group", None) in (None, "", "/"))
+    require(manager._mode == "r" and (type(leaf).__name__ == "ScipyArrayWrapper"
+                                      or leaf.datastore._group in (None, "", "/")))
     _refuse_replaced_result(manager._opener)
     if hasattr(file := manager._args[0], "fs"):
         close_at_exit(leaf)
@@ -136,8 +138,6 @@ class Files:
         """Also forgets all views, since a variable may have been loaded and changed."""
         self._views.clear()
         self.inspect(sources)
-        if any(any(self._arrays_under(source)) for source in sources):
-            _versions.warn_if_untested()
 
     def inspect(self, sources: Sequence[Any], afresh: bool = False) -> None:
         """Reads the headers. Raises BadInput if a file is no longer the one that xarray opened."""
@@ -273,8 +273,6 @@ class Files:
 
     def translation_of(self, data: Any) -> LazyArray | None:
         """As `view_of`, for what lies beneath such a variable."""
-        if _versions.untested():
-            return None
         key = data.name if hasattr(data, "dask") else id(data)
         if key not in self._views:
             if len(self._views) == self._MAX_VIEWS:
@@ -287,9 +285,9 @@ class Files:
             return None
         with contextlib.suppress(*NOT_RECOGNISED):
             if hasattr(data, "dask"):
-                return Translator(data, self._view_of_stack, self._computed, self.reading,
-                                  self.is_read_once).lazy_array()
-            view = self._view_of_stack(data)
+                translator = Translator(data, self._reader_of_stack, self._computed, self.reading, self.is_read_once)
+                return translator.lazy_array(may_translate=not _versions.untested())
+            view = self._reader_of_stack(data)
             return view if view.shape == data.shape else None
         return None
 
@@ -301,12 +299,23 @@ class Files:
         """Raises BadInput if what was computed before the job may come from another version of its input."""
         self._watch.check()
 
+    def _reader_of_stack(self, lazy: Any) -> LazyArray:
+        if _versions.is_tested("xarray"):
+            return self._view_of_stack(lazy)
+        stack, likely = next(stacks_under(lazy)), None
+        with contextlib.suppress(*NOT_RECOGNISED):
+            likely = view if (view := self._view_of_stack(lazy)).shape == lazy.shape else None
+        return DecodedByXarray(stack, self._view_of_leaf(stack[-1]), likely)
+
+    def _view_of_leaf(self, leaf: Any) -> View:
+        view = View(self._stored(*_array_in_file(leaf)), ((),))
+        require(view.shape == leaf.shape and leaf.dtype.name == view.stored.type())
+        return view
+
     def _view_of_stack(self, lazy: Any) -> View | Picked:
         kind = type(lazy).__name__
         if not hasattr(lazy, "array"):
-            view = View(self._stored(*_array_in_file(lazy)), ((),))
-            require(view.shape == lazy.shape and lazy.dtype.name == view.stored.type())
-            return view
+            return self._view_of_leaf(lazy)
         view = self._view_of_stack(lazy.array)
         if kind == "_ElementwiseFunctionArray":
             return view.then(lazy.func)
