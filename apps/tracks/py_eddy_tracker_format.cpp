@@ -86,8 +86,8 @@ bw::RaggedLayout py_eddy_tracker_layout(const Catalog& catalog, const Options& o
         for (std::size_t k = 0; k < now.size(); ++k) {
           rows.push_back(word(left == 0 ? now[k] : std::lerp(now[k], before[k], back)));
         }
-        rows.insert(rows.end(), {number, eddy[at_snapshot] - left - birth, left > 0 ? 1 : 0,
-                                 -eddy[polarity]});
+        rows.insert(rows.end(),
+                    {number, eddy[at_snapshot] - left - birth, left > 0 ? 1 : 0, -eddy[polarity]});
       }
       before = now;
     }

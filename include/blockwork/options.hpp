@@ -81,6 +81,12 @@ struct RunOptions {
   std::vector<std::string> announcements;
   // If not, a change to an output while `finish` runs is the user's, and no job replaces that file.
   bool finish_may_change_outputs = true;
+  // The job is one call of a library, to its user. It shows no progress for its first second, and a
+  // directory that nobody named is removed when the program has ended well.
+  bool is_library_call = false;
+  // If `processes` is 0, a local machine starts no more workers than this. It has no bearing on
+  // resources(), and so none on the blocks.
+  std::optional<int> useful_processes;
 
   std::vector<std::string> command;    // the whole command line, which `blockwork resume` repeats
   std::vector<std::string> arguments;  // those of its words that are the program's own

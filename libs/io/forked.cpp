@@ -103,7 +103,8 @@ void Forked::end() const {
   // The pid is still the child's as long as it can be waited for. A child that waits for storage
   // may not die before that answers, and is then left behind.
   for (auto pause = std::chrono::microseconds(20);
-       pause < std::chrono::seconds(1) && waitpid(child_, nullptr, WNOHANG) == 0; pause *= 2) {
+       pause < std::chrono::milliseconds(80) && waitpid(child_, nullptr, WNOHANG) == 0;
+       pause += pause / 16) {
     kill(child_, SIGKILL);
     std::this_thread::sleep_for(pause);
   }

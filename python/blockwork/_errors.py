@@ -1,3 +1,4 @@
+import itertools
 import os
 import sys
 import traceback
@@ -48,12 +49,19 @@ def _encodable(text: str) -> str:
     return text.encode(errors="backslashreplace").decode()
 
 
+def _lines_of_script(frames: TracebackType | None) -> str:
+    """Those that led to the call which has failed."""
+    ours = os.path.dirname(__file__) + os.sep
+    theirs = itertools.takewhile(lambda frame: not frame.filename.startswith(ours), traceback.extract_tb(frames))
+    return "".join(traceback.format_list([(one.filename, one.lineno or 0, one.name, one.line) for one in theirs]))
+
+
 def _exit_plainly(kind, error, frames, otherwise=sys.excepthook):
-    """An uncaught failure already holds all there is to say: the launcher's frames add nothing."""
+    """Shows the script's own lines above an uncaught failure. The library's frames would add nothing."""
     if not isinstance(error, (BadInput, JobFailed)) or sys.flags.inspect or hasattr(sys, "ps1"):
         otherwise(kind, error, frames)
         return _engine.report_failed_start(_encodable(f"{kind.__name__}: {error}"))
-    print(f"blockwork: {error}", file=sys.stderr)
+    print(f"{_lines_of_script(frames)}blockwork: {error}", file=sys.stderr)
     _engine.report_failed_start(_encodable(str(error)))
     sys.exit(2 if isinstance(error, BadInput) else 1)
 

@@ -354,6 +354,21 @@ void JobDir::remove_stores() const {
   }
 }
 
+// job.json goes first, so that what a death leaves behind is not taken for a job to resume.
+void JobDir::remove_all() const {
+  const HeldFolder held = HeldFolder::own(path_);
+  if (!held.is_own() || !later_jobs().empty()) return remove_stores();
+  std::error_code ignored;
+  if (!fs::remove(through_held(path_ / "job.json"), ignored)) return;
+  for (const std::string& name : storage::names_in(path_).value_or(std::vector<std::string>()))
+    fs::remove_all(through_held(path_ / name), ignored);
+  remove_if_empty();
+}
+
+void JobDir::remove_if_empty() const {
+  rmdir((through_held(path_.parent_path()).path() / path_.filename()).c_str());
+}
+
 // job.json goes last, so that what a death leaves behind is still known to be a job's.
 void JobDir::remove_job() const {
   std::vector<std::string> names;

@@ -199,6 +199,8 @@ class JobDir {
   void write(JobFile job) const;                 // without the signatures of URLs
   void remove_stores() const;                    // as far as it can
   void remove_job() const;                       // but for its logs, so that another can start here
+  void remove_all() const;  // as far as it can, and only its stores if later jobs lie in it
+  void remove_if_empty() const;
 
   // JobFile::node_instances once more, as the names of files that have no contents to damage.
   void mark_instance(NodeInstanceId instance) const;  // as far as it can

@@ -6,6 +6,7 @@
 #include <unistd.h>
 
 #include <mutex>
+#include <ranges>
 #include <set>
 
 #include "job/earlier_jobs.hpp"
@@ -48,6 +49,16 @@ bool is_job_of(const JobDir& program, const JobDir& dir) try {
   return false;
 }
 
+// A job that has ended well, in a directory that we chose.
+struct FinishedJob {
+  fs::path dir;
+  bool is_library_call = false;
+
+  void clean_up() const {
+    is_library_call ? JobDir(dir).remove_all() : JobDir(dir).remove_stores();
+  }
+};
+
 class ProgramDir {
  public:
   // It is never destroyed, since it is needed while the program exits.
@@ -86,7 +97,7 @@ class ProgramDir {
     return place;
   }
 
-  void end(const JobPlace& place, bool is_done) {
+  void end(const JobPlace& place, bool is_done, bool is_library_call) {
     const std::lock_guard lock(mutex_);
     --running_;
     const JobDir dir(place.dir);
@@ -95,9 +106,10 @@ class ProgramDir {
     if (is_done && dir_) note_going_on();
     if (has_unfinished_job_) program_lock_ = {};  // the user may be told to resume at once
     if (!is_done || !place.is_new) return;
-    if (getpid() != process_) return dir.remove_stores();  // a forked child may skip its exit
-    if (stores_to_remove_.empty()) on_exit(clean_up, this);
-    stores_to_remove_.push_back(place.dir);
+    const FinishedJob job{place.dir, is_library_call};
+    if (getpid() != process_) return job.clean_up();  // a forked child may skip its exit
+    if (finished_.empty()) on_exit(clean_up, this);
+    finished_.push_back(job);
   }
 
   std::optional<Resources> resources(const RunOptions& options, const std::string& request) {
@@ -265,11 +277,11 @@ class ProgramDir {
   }
 
   // A resume takes the results of finished jobs from their stores, so those stay until the program
-  // has ended well.
+  // has ended well. The first job goes last, since the others lie in its directory.
   static void clean_up(int status, void* self) {
     const ProgramDir& program = *static_cast<ProgramDir*>(self);
     if (status != 0 || program.has_unfinished_job_ || getpid() != program.process_) return;
-    for (const fs::path& dir : program.stores_to_remove_) JobDir(dir).remove_stores();
+    for (const FinishedJob& job : std::views::reverse(program.finished_)) job.clean_up();
   }
 
   std::mutex mutex_;
@@ -284,7 +296,7 @@ class ProgramDir {
   int running_ = 0;
   bool has_started_again_ = false;
   bool has_unfinished_job_ = false;
-  std::vector<fs::path> stores_to_remove_;
+  std::vector<FinishedJob> finished_;
 };
 
 }  // namespace
@@ -334,6 +346,7 @@ std::string resume_command(const JobDir& dir, const JobFile& file, bool from_sta
 
 JobPlace Turn::begin(const RunOptions& options, Hash identity, int serial) {
   stands_alone_ = options.command.empty();
+  is_library_call_ = options.is_library_call;
   place_ = stands_alone_ ? JobPlace{.dir = dir_by_options(options), .is_new = options.dir.empty()}
                          : ProgramDir::of_this_process().begin(options, identity, serial);
   if (place_->is_new) held_ = HeldFolder::own(place_->dir);
@@ -342,12 +355,10 @@ JobPlace Turn::begin(const RunOptions& options, Hash identity, int serial) {
 
 Turn::~Turn() {
   if (!place_) return;
-  const JobDir dir(place_->dir);
-  if (place_->is_new) {  // it goes if it is empty
-    rmdir((through_held(dir.path().parent_path()).path() / dir.path().filename()).c_str());
-  }
-  if (!stands_alone_) ProgramDir::of_this_process().end(*place_, is_done_);
-  if (stands_alone_ && is_done_ && place_->is_new) dir.remove_stores();
+  if (place_->is_new) JobDir(place_->dir).remove_if_empty();
+  if (!stands_alone_) ProgramDir::of_this_process().end(*place_, is_done_, is_library_call_);
+  if (stands_alone_ && is_done_ && place_->is_new)
+    FinishedJob{place_->dir, is_library_call_}.clean_up();
 }
 
 std::optional<Resources> earlier_resources(const RunOptions& options, const std::string& request) {

@@ -45,6 +45,7 @@ class Turn {
   std::optional<JobPlace> place_;
   HeldFolder held_;            // if it is new, until its stores have been removed
   bool stands_alone_ = false;  // since nothing can resume it
+  bool is_library_call_ = false;
   bool is_done_ = false;
 };
 

@@ -77,11 +77,11 @@ class Machines {
   Fd events_;
   std::optional<Published> published_;
   Fd lifeline_;  // its other end is held by the nodes, and by workers that have not noted their ids
-  int was_reaper_ = 0;
+  Subreaper subreaper_;  // so that the launcher can wait for the workers of a dead node to exit
   std::uint64_t launch_tag_ = random_number();
   pid_t sweeper_ = 0;  // see start_sweeper
   std::optional<ProcessGauge> sweeper_gauge_;
-  SharedArray<std::atomic<bool>> are_nodes_killed_{1};
+  bool is_sweeper_killed_ = false;
 };
 
 }  // namespace bw

@@ -20,12 +20,17 @@ struct PreparedJob {
   JobSetup setup;
   std::unique_ptr<EtcdCluster> etcd;
   InputNote input_note;
-  bool dir_is_new = false;  // we chose it
+  mutable bool is_dir_untold = false;  // we chose it, and have not said so yet
+  bool is_library_call = false;        // on local machines; see RunOptions
   bool resumed = false;
   bool from_start = false;
   bool may_be_followed = false;  // see JobPlace
   bool was_here_before = false;  // the directory already held the job
   bool runs_again = false;       // in this launcher, since its last result was void
+
+  void tell_dir() const {
+    if (std::exchange(is_dir_untold, false)) say("the job's directory is " + dir.path().string());
+  }
 
   std::string resume_command(bool drops_commit = false) const {
     return bw::resume_command(dir, file, drops_commit);

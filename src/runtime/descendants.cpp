@@ -13,6 +13,8 @@
 #include <atomic>
 #include <charconv>
 #include <csignal>
+#include <mutex>
+#include <set>
 #include <sstream>
 #include <thread>
 
@@ -29,6 +31,10 @@ namespace {
 constexpr rlim_t first_mark = rlim_t{1} << 62;
 constexpr rlim_t process_ids = rlim_t{1} << 22;
 constexpr rlim_t tags = rlim_t{1} << 39;
+
+std::mutex subreapers_mutex;
+int subreapers = 0;
+int was_subreaper = 0;
 
 pid_t this_worker = 0;
 thread_local pid_t forking_thread = 0;
@@ -88,18 +94,40 @@ void after_fork_in_child() {
   if (forking_thread == this_worker) prctl(PR_SET_PDEATHSIG, SIGKILL);
 }
 
-// Signals the launch's workers and all that descends from them. Returns whether any was alive.
-bool signal_launch(std::uint64_t tag, int signal) {
-  std::error_code ignored;
-  bool is_any_alive = false;
-  for (const auto& entry : fs::directory_iterator("/proc", ignored)) {
-    const auto process =
-        static_cast<pid_t>(std::strtol(entry.path().filename().c_str(), nullptr, 10));
-    const std::optional<rlim_t> mark = process > 0 ? mark_of(process) : std::nullopt;
-    if (!mark || *mark / process_ids != tag % tags) continue;
-    is_any_alive |= kill(process, signal) == 0 && thread_state(process, process) != 'Z';
+std::vector<pid_t> ids_in(const fs::path& dir) {
+  std::vector<pid_t> ids;
+  for (const std::string& name : storage::names_in(dir).value_or(std::vector<std::string>())) {
+    const auto id = static_cast<pid_t>(std::strtol(name.c_str(), nullptr, 10));
+    if (id > 0) ids.push_back(id);
   }
-  return is_any_alive;
+  return ids;
+}
+
+// Some kernels do not list a thread's children.
+std::vector<pid_t> processes(Among among) {
+  if (among == Among::all || access("/proc/thread-self/children", R_OK) != 0)
+    return ids_in("/proc");
+  std::vector<pid_t> found{getpid()};
+  for (std::size_t i = 0; i < found.size(); ++i) {
+    const std::string threads = fmt::format("/proc/{}/task", found[i]);
+    for (const pid_t thread : ids_in(threads)) {
+      std::istringstream children(
+          read_file(fmt::format("{}/{}/children", threads, thread)).value_or(""));
+      for (pid_t child = 0; children >> child;) found.push_back(child);
+    }
+  }
+  return {found.begin() + 1, found.end()};
+}
+
+// Kills the launch's workers and all that descends from them. Returns those that were alive.
+std::set<pid_t> kill_launch(std::uint64_t tag, Among among) {
+  std::set<pid_t> alive;
+  for (const pid_t process : processes(among)) {
+    const std::optional<rlim_t> mark = mark_of(process);
+    if (!mark || *mark / process_ids != tag % tags) continue;
+    if (kill(process, SIGKILL) == 0 && thread_state(process, process) != 'Z') alive.insert(process);
+  }
+  return alive;
 }
 
 // Returns whether it was still a child of ours.
@@ -129,7 +157,18 @@ bool kill_or_reap_marked_children() {
 
 }  // namespace
 
-pid_t start_sweeper(std::uint64_t tag, const std::atomic<bool>& are_nodes_killed) {
+Subreaper::Subreaper() {
+  const std::lock_guard lock(subreapers_mutex);
+  if (subreapers++ == 0) prctl(PR_GET_CHILD_SUBREAPER, &was_subreaper);
+  prctl(PR_SET_CHILD_SUBREAPER, 1);
+}
+
+Subreaper::~Subreaper() {
+  const std::lock_guard lock(subreapers_mutex);
+  if (--subreapers == 0) prctl(PR_SET_CHILD_SUBREAPER, was_subreaper);
+}
+
+pid_t start_sweeper(std::uint64_t tag) {
   const pid_t launcher = getpid();
   return spawn({}, [&] {
     prctl(PR_SET_NAME, "bw-sweeper");  // so that it is not killed by the launcher's name
@@ -140,10 +179,7 @@ pid_t start_sweeper(std::uint64_t tag, const std::atomic<bool>& are_nodes_killed
     close_descriptors(0);              // nobody must wait for it to close a pipe or a file
     // The signal comes when the thread that forked ends, which may be before its process does.
     const timespec patience{.tv_sec = 1, .tv_nsec = 0};
-    while (getppid() == launcher) {
-      sigtimedwait(&all, nullptr, &patience);
-      if (are_nodes_killed && !signal_launch(tag, 0)) _exit(0);
-    }
+    while (getppid() == launcher) sigtimedwait(&all, nullptr, &patience);
     end_marked(tag);
     _exit(0);
   });
@@ -166,10 +202,19 @@ void mark_with_descendants(std::uint64_t tag) {
   setrlimit(RLIMIT_LOCKS, &limit);
 }
 
-void end_marked(std::uint64_t tag) {
+void kill_marked(std::uint64_t tag) {
+  // Those that it kills may have forked meanwhile.
+  for (std::set<pid_t> killed;;) {
+    const std::size_t before = killed.size();
+    killed.merge(kill_launch(tag, Among::descendants));
+    if (killed.size() == before) return;
+  }
+}
+
+void end_marked(std::uint64_t tag, Among among) {
   // Those that it kills may have forked meanwhile.
   const Clock::time_point deadline = Clock::now() + Timeouts::role_stall_timeout;
-  while (signal_launch(tag, SIGKILL) && Clock::now() < deadline)
+  while (!kill_launch(tag, among).empty() && Clock::now() < deadline)
     std::this_thread::sleep_for(Timeouts::lock_poll);
 }
 

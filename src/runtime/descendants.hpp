@@ -4,7 +4,6 @@
 
 #include <sys/types.h>
 
-#include <atomic>
 #include <cstdint>
 #include <functional>
 #include <vector>
@@ -14,9 +13,25 @@ namespace bw {
 // Marks this process, and all that it starts from now on, with a random `tag`.
 void mark_with_descendants(std::uint64_t tag);
 
+// While one exists, this process adopts the orphans among its descendants. Jobs may run on several
+// threads, and end in any order.
+class Subreaper {
+ public:
+  Subreaper();
+  Subreaper(const Subreaper&) = delete;
+  ~Subreaper();
+};
+
+// Where to look for a mark. On a busy host it takes milliseconds to look at all processes, and a
+// subreaper need not, since nothing that it has started can cease to descend from it.
+enum class Among : std::uint8_t { all, descendants };
+
+// Sends SIGKILL to this subreaper's descendants with that mark, and does not wait for their deaths.
+void kill_marked(std::uint64_t tag);
+
 // Kills the processes with that mark, whoever's children they are by now, and waits until they are
 // dead. It gives up on one that waits for storage which does not answer.
-void end_marked(std::uint64_t tag);
+void end_marked(std::uint64_t tag, Among among = Among::all);
 
 // Every worker calls this first. `tag` is a random number that the workers of one launch share.
 void take_charge_of_descendants(std::uint64_t tag);
@@ -33,9 +48,8 @@ bool end_strays(const std::function<bool(pid_t worker)>& is_live);
 
 // A launcher that is killed cannot call that. So this forks a process which waits for the caller's
 // death, and then kills all that descends from workers with that tag. Otherwise the caller must
-// kill and reap it. Once the flag in shared memory is set, it ends when there is nothing left to
-// kill, since `finish` may wait for all of the launcher's children.
-pid_t start_sweeper(std::uint64_t tag, const std::atomic<bool>& are_nodes_killed);
+// kill and reap it.
+pid_t start_sweeper(std::uint64_t tag);
 
 // The children of a launcher that have no mark.
 struct LaunchProcesses {

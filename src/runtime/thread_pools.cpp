@@ -8,6 +8,7 @@
 #include <cstdlib>
 #include <cstring>
 #include <span>
+#include <string>
 
 // NOLINTNEXTLINE(bugprone-reserved-identifier, readability-identifier-naming): the ELF ABI's name
 extern "C" void* __tls_get_addr(void* module_and_offset);
@@ -93,7 +94,27 @@ std::vector<dl_phdr_info> threaded_libraries() {
 
 bool is_set(const char* variable) { return std::getenv(variable) != nullptr; }
 
+// A build that has no pool of its own uses that of OpenMP, and must pass the limit on to it.
+int* limit_of_openblas(const Loaded& loaded, const Library& library, int present) {
+  constexpr int has_own_pool = 1;
+  std::string name = library.get;
+  const std::string_view counts = "openblas_get_num_threads";
+  if (name.find(counts) == std::string::npos) return nullptr;
+  name.replace(name.find(counts), counts.size(), "openblas_get_parallel");
+  auto* kind = loaded.find<int()>(name.c_str());
+  int* limit = loaded.find<int>("blas_cpu_number");
+  return kind != nullptr && kind() == has_own_pool && limit != nullptr && *limit == present
+             ? limit
+             : nullptr;
+}
+
 }  // namespace
+
+// No limit is above the one that the pool was made for, so it has threads enough.
+void ThreadLimits::Limit::set(int threads) const {
+  if (variable == nullptr) return setter(threads);
+  *variable = threads;
+}
 
 ThreadLimits::ThreadLimits(int threads) {
   if (is_set("OMP_NUM_THREADS")) return;  // which all of them read
@@ -104,8 +125,8 @@ ThreadLimits::ThreadLimits(int threads) {
       auto* set = loaded.find<void(int)>(library.set);
       if (get == nullptr || set == nullptr || is_set(library.variable) || get() <= threads)
         continue;
-      limits_.push_back({set, get()});
-      set(threads);
+      limits_.push_back({set, limit_of_openblas(loaded, library, get()), get()});
+      limits_.back().set(threads);
     }
   }
 }

@@ -12,9 +12,10 @@ namespace bw {
 // thread and the children that it forks use at most `threads`, except in a library whose variable,
 // such as OMP_NUM_THREADS, the user has set.
 //
-// OpenBLAS starts a pool that spins for a while whenever its limit is set after a fork. So the
-// limits are set in the launcher and not in each worker, and are lifted only once the workers are
-// done.
+// OpenBLAS starts a pool that spins for a while whenever its function sets the limit after a fork.
+// So the variable behind that function is set directly. Some builds hide the variable. For their
+// sake, the limits are set in the launcher and not in each worker, and are lifted only once the
+// workers are done.
 class ThreadLimits {
  public:
   explicit ThreadLimits(int threads);
@@ -23,8 +24,11 @@ class ThreadLimits {
 
  private:
   struct Limit {
-    void (*set)(int);
+    void (*setter)(int);
+    int* variable;  // null unless it is that of OpenBLAS
     int before;
+
+    void set(int threads) const;
   };
   std::vector<Limit> limits_;
 };

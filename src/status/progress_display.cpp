@@ -85,6 +85,10 @@ void ProgressDisplay::show(const Status& status, const Completion& completion,
   if (status.state != JobState::failed) announce_changes(status);
   advance(status, completion);
   if (input.bytes_used == 0) reading_since_ = Clock::now();
+  if (is_quiet() && (style_ == Style::lines || style_ == Style::bar)) {
+    shown_ = status;
+    return;
+  }
   if (style_ != Style::lines) {
     draw_bar(details(status, completion, input));
   } else if (const std::string line = input.bytes_used > 0 && status.state == JobState::running

@@ -19,6 +19,9 @@ class ProgressDisplay {
   // `completion` and `input` are those of the workers on this host.
   void show(const Status& status, const Completion& completion, const detail::InputCounters& input);
   void announce(std::string_view line);
+  // Until then it writes no progress to standard error, but still announces what goes wrong.
+  void keep_quiet_for(Clock::duration time) { quiet_until_ = Clock::now() + time; }
+  bool is_quiet() const { return Clock::now() < quiet_until_; }
 
  private:
   void announce_changes(const Status& status);
@@ -50,6 +53,7 @@ class ProgressDisplay {
   std::set<std::string> lost_;
   std::string last_line_;
   Clock::time_point next_line_at_;
+  Clock::time_point quiet_until_;
 };
 
 }  // namespace bw

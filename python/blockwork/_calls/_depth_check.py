@@ -33,6 +33,7 @@ _NEGLIGIBLE = 2.0 ** -16
 _OF_OFFSET, _OF_RANGE = 2.0 ** -22, 2.0 ** -10
 _LAST_BITS = {"float32": 2.0 ** -23, "float64": 2.0 ** -40}  # a rim that is this close to its block needs no trial
 _MAX_LINE_CELLS = 1 << 21
+_MAX_CHEAP_LINE_CELLS = 1 << 16
 _MAX_GAP_CELLS = 1 << 22
 _LINES_FOR_EACH_WORKER = 3
 _MIN_CELLS_OF_A_TURN = 8  # so that some cell is far from the ends
@@ -265,7 +266,7 @@ class DepthCheck:
             made_up = self._made_up(line, [array.dtype for array in read([along[:1] for along in box])],
                                     gap=(*[slice(None)] * axis, slice(middle - 1, middle + 2 * half - 1)))
             halves = [*line[:axis], line[axis][:middle], *line[axis + 1:]]
-            self._looks_across_gaps[axis] = self._reaches_far(made_up, line, axis, halves)
+            self._looks_across_gaps[axis] = bool(self._reaches_far(made_up, line, axis, halves))
         return self._looks_across_gaps[axis]
 
     def _crosses_a_gap(self, read: Read, box: Box, divided: Sequence[int], axis: int) -> bool:
@@ -318,8 +319,12 @@ class DepthCheck:
         for axis in set(divided) - self._has_long_reach.keys():
             dtypes = [array.dtype for array in read([along[:1] for along in box])]
             trial = line(axis, [along.start for along in box])
-            self._has_long_reach[axis] = len(trial[axis]) > len(box[axis]) and self._reaches_far(
-                self._made_up(trial, dtypes), trial, axis, box)
+            # Each worker does this, and the line of a small field may be all of it.
+            is_dear = math.prod(map(len, trial)) > max(math.prod(self._cells) // 16, _MAX_CHEAP_LINE_CELLS)
+            outcomes = (self._reaches_far(self._made_up(one, dtypes), one, axis, box)
+                        for one in ([self._rims.strip_of(trial, box, axis), trial] if is_dear else [trial]))
+            self._has_long_reach[axis] = len(trial[axis]) > len(box[axis]) and next(
+                (outcome for outcome in outcomes if outcome is not None), False)
         if self._lines_left > 0 and (axes := [axis for axis in divided if self._has_long_reach[axis]]):
             has_values = functools.reduce(np.logical_and, map(np.isfinite, read(box)))[within(box, box, self._depths)]
             if has_values.any():
@@ -341,13 +346,13 @@ class DepthCheck:
 
         return read
 
-    def _reaches_far(self, read: Read, line: Box, axis: int, box: Box) -> bool:
-        """Whether its ends, if they are as long as the block `box`, get other values by themselves."""
+    def _reaches_far(self, read: Read, line: Box, axis: int, box: Box) -> bool | None:
+        """Whether its ends, as long as the block `box`, get other values by themselves. None if the function fails."""
         with contextlib.suppress(Exception), warnings.catch_warnings(action="ignore"):
             result = self._evaluate(line, read(line))
             return any(self._disagree(read, line, result, [*line[:axis], end, *line[axis + 1:]])
                        for end in (line[axis][:len(box[axis])], line[axis][-len(box[axis]):]))
-        return False
+        return None
 
     def _disagree(self, read: Read, box: Box, result: Any, other_box: Box, part: Box | None = None,
                   is_rim: bool = False) -> bool | None:

@@ -16,6 +16,7 @@ from ._matching import MAX_DIMS, Fields
 
 _BLOCKS_FOR_EACH_WORKER = 4  # they even out the load, and let survivors share a dead machine's
 _MIN_CELLS = 1 << 16  # in a smaller block the cost of a callback shows
+_MIN_CELLS_TO_EVEN_OUT = 1 << 18  # blocks are smaller only so that each worker has one
 _MIN_CELLS_OF_EACH_CHUNK = 1 << 12  # a block pays for each chunk that it touches
 _MAX_CELLS_ACROSS_CHUNKS = 1 << 24
 _BYTES_FOR_EACH_CELL = 128  # room for the function's temporary arrays
@@ -64,7 +65,8 @@ def choose_lengths(fields: Fields, chunks: Lengths, units: Lengths, depth: Mappi
     copies = max(sum(math.prod(field.shape) for field in fields.values()) / all_cells / 2, 1)
     if affordable_cells is None:
         affordable_cells = memory_bytes / workers / _BYTES_FOR_EACH_CELL / copies
-    even_cells = all_cells / (_BLOCKS_FOR_EACH_WORKER * workers * machines)
+    share = all_cells / (workers * machines)
+    even_cells = max(share / _BLOCKS_FOR_EACH_WORKER, min(share, _MIN_CELLS_TO_EVEN_OUT))
     wanted = max(min(even_cells, max_cells, affordable_cells), _MIN_CELLS)
 
     def halved(dim: Hashable) -> int:

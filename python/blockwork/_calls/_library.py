@@ -1,6 +1,7 @@
 """What the calls of the analysis library share: making a job for them, and opening its output."""
 
 import importlib.util
+import math
 import os
 from collections.abc import Callable, Hashable, Iterable, Mapping
 from typing import TYPE_CHECKING, Any
@@ -14,6 +15,7 @@ from .._reading import _input
 from .._writing import _outputs, _read_back
 from .._errors import JobFailed
 from .._plans._job import Job
+from . import _sizing
 from ._matching import Fields
 from .._reading._packing import PACKING
 from .._plans._result import Result
@@ -41,6 +43,7 @@ class LibraryCall:
 
     Attributes:
         inputs, sources: for each field, a bw::Field and a bw::CellSource on the job's grid.
+        ns_per_cell: roughly what a worker takes for a cell. If that is finite, a small input gets few workers.
     """
 
     def __init__(self, name: str, fields: Mapping[str, Any], *, periodic: Hashable | Iterable[Hashable] = (),
@@ -56,6 +59,7 @@ class LibraryCall:
         self.job = Job._with_reader(self.fields.reader, grid, windows, options)
         self.job._plan.load_nothing()
         self.job.name_steps(name)
+        self.ns_per_cell = _sizing.NS_PER_CELL.get(name, math.inf)
         self.job.record_settings(call=name, periodic=periodic, fields=list(self.fields.values()))
         self.inputs = {name: self.job._field(field) for name, field in self.fields.items() if broadcasts}
         self.sources = {name: _engine.Source(field) for name, field in self.inputs.items()}
@@ -75,6 +79,8 @@ class LibraryCall:
         self.job._inputs, self.job._is_self_contained = call.rereadable, call.is_self_contained
         self.job._calls.append(call.describe())
         self.job._identity += derived
+        self.job._useful_processes = _sizing.useful_workers(self.job.grid, self.job._sources, math.prod(self.shape),
+                                                            self.ns_per_cell)
         return self.job.run(finish)
 
     def run_and_open(self, file: Any, path: str | os.PathLike, name: str, coords: Mapping[Hashable, Any],

@@ -24,6 +24,7 @@ from ._other_variables import reduce_in_script
 from ._reduced_output import ReducedOutput
 from ._reduction import Reduction, assembled
 from ._request import Request
+from ._sizing import RANKING_NS
 
 
 class ReduceCall:
@@ -107,6 +108,8 @@ class ReduceCall:
         call = DatasetCall("histogram" if self._is_histogram else "reduce", self._fields, sources,
                            0 if "windows" in grid else None, grid, options)
         call.job._meanwhile = load_xarray
+        if {"median", "quantile"} & set(self._request.statistics):
+            call.ns_per_cell = RANKING_NS
         if not self._is_histogram:
             call.job.record_settings(**self._settings)
             call.job._other_inputs.append(self._settings["by"])

@@ -66,7 +66,7 @@ def tracks(catalog: str | os.PathLike, output: str | os.PathLike, *, min_length:
                         polarity=polarity)
     job._inputs = [*present_call().rereadable, *(path for path in (catalog, links) if path and "://" not in path)]
     job._calls.append(present_call().describe())
-    job._meanwhile = load_xarray
+    job._meanwhile, job._useful_processes = load_xarray, plan.part_count
     job.self_contained()
     job.run(**options)
     LibraryCall._refuse_if_replaced(plan, output)

@@ -126,9 +126,15 @@ def _file_of(module: Any) -> str | None:
     return file if isinstance(file, str) else None
 
 
-def loaded_files() -> dict[str, str]:
-    """By the module's name."""
-    return {name: file for name, module in sys.modules.copy().items() if (file := _file_of(module))}
+def loaded_files(folder: str | None, package: str) -> dict[str, str]:
+    """By the module's name, those of `package` and of the packages that may lie in `folder`."""
+    @functools.cache
+    def is_wanted(top: str) -> bool:
+        file = getattr(sys.modules.get(top), "__dict__", {}).get("__file__")
+        return top == package or (folder is not None and (not isinstance(file, str) or file.startswith(folder)))
+
+    return {name: file for name in (list(sys.modules) if folder or package else ())
+            if is_wanted(name.partition(".")[0]) and (file := _file_of(sys.modules.get(name)))}
 
 
 @functools.cache

@@ -3,6 +3,7 @@
 import concurrent.futures
 import contextlib
 import contextvars
+import functools
 import io
 import os
 import sys
@@ -30,23 +31,28 @@ start_of_client: float | None = None
 
 
 def _code_files() -> Iterator[Path]:
-    """The script, what it has imported from beside it or from its own package, and all of this package."""
+    """The script, and what it has imported from beside it or from its own package."""
     main = sys.modules["__main__"]
     own_package = (getattr(main, "__package__", None) or "").partition(".")[0]
-    yield from sorted(Path(__file__).parents[1].rglob("*.py"))  # which of them are loaded depends on earlier calls
     home = None
     if os.path.isfile(script := getattr(main, "__file__", None) or ""):
         yield Path(script)
-        home = Path(script).resolve().parent
-    for name, file in sorted(_code.loaded_files().items()):
+        home = str(Path(script).resolve().parent)
+    for name, file in sorted(_code.loaded_files(home, own_package).items()):
         top = name.partition(".")[0]
         is_beside = home and file.startswith((f"{home}/{top}/", f"{home}/{top}."))
         if top != "blockwork" and (top == own_package or is_beside):
             yield Path(file)
 
 
+@functools.cache
+def _hash_of_this_package() -> str:
+    """Of all its modules, since it depends on earlier calls which of them are loaded."""
+    return _code.hash_of_files(sorted(Path(__file__).parents[1].rglob("*.py")))
+
+
 def hash_of_code() -> str:
-    return _code.hash_of_files(_code_files())
+    return _hash_of_this_package() + _code.hash_of_files(_code_files())
 
 
 def seed_of_hash(named_by_callbacks: Iterable[Any]) -> int | None:

@@ -71,6 +71,7 @@ class Job(StatisticsSteps, OutputSteps, AlgorithmSteps, SlidingSteps):
         self._sources: list[Any] = []  # the variables that the library's steps read themselves
         self._field_paths: set[str] = set()
         self._meanwhile: Callable[[], Any] | None = None  # runs on a thread while the workers do
+        self._useful_processes: int | None = None  # set if it is a call of the library
         self._open_scopes: list[tuple[str, int]] = []  # the loops and conditions, with their counts or periods
         self._unused_scopes = 0
         self._compares_dimensions = False
@@ -536,6 +537,8 @@ class Job(StatisticsSteps, OutputSteps, AlgorithmSteps, SlidingSteps):
         results = []
         of_result = repr((identity, times))  # the engine does not compare this job's input for a later one
         run_options.finish_may_change_outputs = finish is not None
+        if self._useful_processes is not None:
+            run_options.is_library_call, run_options.useful_processes = True, self._useful_processes
 
         def result_from(raw: Any) -> Result:
             return Result(self.grid, raw, of_result, loose.fingerprint if loose else b"")
