@@ -23,7 +23,7 @@ CTEST = ctest -j $(JOBS) --output-on-failure --no-tests=error
 
 .NOTPARALLEL:
 .PHONY: blockwork everything demo check test test-packages test-release test-address test-thread test-fuzz \
-	test-python test-wheel test-source s3-server wheel venv docs docs-tools lint format soak bench install bundle clean \
+	test-python test-versions test-wheel test-source s3-server wheel venv docs docs-tools lint format soak bench install bundle clean \
 	compile-address compile-thread compile-fuzz run-lint run-unit run-simulations run-cluster run-python \
 	run-address run-address-simulations run-thread run-fuzz
 
@@ -143,6 +143,9 @@ run-fuzz:
 wheel:
 	$(call need,wheel)
 	JOBS=$(JOBS) tools/manylinux/build.sh build/wheel dist
+
+test-versions: blockwork venv
+	JOBS=$(JOBS) PYTHON=$(PYTHON) tools/test_versions.sh
 
 # These two are too slow for `make test`, so `make soak` runs them.
 test-wheel: wheel

@@ -29,6 +29,7 @@ TWO_CALLS = """
 @pytest.fixture(autouse=True)
 def in_a_folder_of_its_own(tmp_path, monkeypatch):
     monkeypatch.chdir(tmp_path)
+    monkeypatch.setattr(sys, "argv", ["pytest"])  # A worker of xdist would pass for one long script.
 
 
 def ones(days):

@@ -27,8 +27,9 @@ RANKING_NS = 30  # for a median or a quantile along dimensions
 
 def _reading_ns(source: Any, files: Files) -> float:
     """A slice may touch every chunk of its files, so they count whole."""
-    view, cells = files.view_of(source), cells_of(source)
-    if cells is source or (view and view.computes_whole_chunks) or not _closed.is_covered(source, files):
+    if (cells := cells_of(source)) is source or not _closed.is_covered(source, files):
+        return math.inf
+    if (view := files.view_of(source)) and view.computes_whole_chunks:
         return math.inf
     operations = len(view.nodes()) if isinstance(view, Expression) else 0
     total_ns: float = _OPERATION_NS * operations * math.prod(source.shape)
@@ -43,6 +44,7 @@ def useful_workers(grid: Grid, sources: Sequence[Any], cells: int, ns_per_cell: 
     blocks = grid.block_count * grid.window_count
     if cells > _MAX_CELLS or blocks == 1 or math.isinf(ns_per_cell):
         return blocks
+    grid._input.files.add(sources)
     work_ns = ns_per_cell * max(cells, sum(math.prod(source.shape) for source in sources))
     work_ns += sum(_reading_ns(source, grid._input.files) for source in sources)
     # This is where workers * _FORK_NS + work_ns / workers is least.
