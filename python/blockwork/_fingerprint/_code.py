@@ -4,6 +4,7 @@ import collections
 import contextlib
 import dis
 import functools
+import glob
 import hashlib
 import importlib.machinery
 import importlib.util
@@ -161,23 +162,25 @@ def _hash_of_sources(place: Path) -> str:
 
 
 @functools.cache
-def _records_in(folder: str) -> dict[str, list[tuple[str, list[bytes]]]]:
-    """For each package, the distributions that have installed code or data in it, with their lines of RECORD."""
-    records: dict[str, list[tuple[str, list[bytes]]]] = {}
-    for record in sorted(Path(folder).glob("*.dist-info/RECORD")):
-        lines: dict[bytes, list[bytes]] = {}
-        with contextlib.suppress(OSError):
-            for line, package in _RECORDED.findall(record.read_bytes()):
-                lines.setdefault(package, []).append(line)
-        for package, own in lines.items():
-            records.setdefault(package.decode(), []).append((record.parent.name, sorted(own)))
+def _records_in(folder: str) -> dict[str, bytes]:
+    """The file RECORD of each distribution."""
+    records = {}
+    for name in sorted(glob.glob("*.dist-info", root_dir=folder)):
+        with contextlib.suppress(OSError), open(f"{folder}/{name}/RECORD", "rb") as record:
+            records[name] = b"\n" + record.read()
     return records
+
+
+def _records_of(folder: str, package: bytes) -> list[tuple[str, list[bytes]]]:
+    """The distributions that have installed code or data in it, with their lines of RECORD."""
+    return [(name.lower(), lines) for name, text in _records_in(folder).items() if b"\n" + package in text
+            and (lines := sorted(line for line, top in _RECORDED.findall(text) if top == package))]
 
 
 @functools.cache
 def version_in(folder: str, package: str) -> str:
     """Covers the hashes that pip has recorded too, since a group's own package often changes under one number."""
-    if records := [(name.lower(), lines) for name, lines in _records_in(folder).get(package, ())]:
+    if records := _records_of(folder, os.fsencode(package)):
         return hashlib.sha256(repr(records).encode()).hexdigest()
     return "".join(map(_hash_of_sources, sorted([*Path(folder).glob(package), *Path(folder).glob(f"{package}.*[yo]")])))
 

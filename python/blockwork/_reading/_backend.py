@@ -53,7 +53,8 @@ class DecodedByXarray(LazyArray):
         from xarray.core.indexing import ExplicitlyIndexed
 
         array = _backend_array()(stored, stack[-1].dtype)
-        for wrapper in map(copy.copy, reversed(stack[:-1])):
+        for original in reversed(stack[:-1]):
+            wrapper = copy.copy(original)
             wrapper.array, array = array, wrapper
         self.shape, self._likely = tuple(array.shape), likely or LazyArray()
         # The arrays in a graph of Dask take plain slices already.
