@@ -18,10 +18,12 @@ test_with() {
   test -x "$venv/bin/pip" || "$2" -m venv "$venv"
   "$venv/bin/python" -m pip uninstall --quiet --yes blockwork 2>/dev/null
   "$venv/bin/python" -m pip install --quiet --upgrade build/versions-wheel/*.whl "${@:3}" \
-    distributed flox 'fsspec[http]' h5netcdf h5py netCDF4 numba pytest pytest-xdist scipy
+    distributed flox 'fsspec[http]' h5netcdf h5py netCDF4 numba pytest pytest-xdist scipy || return
   "$venv/bin/python" -m pip list 2>/dev/null | grep -E '^(dask|xarray|zarr) '
   "$venv/bin/python" -m pytest -q -n "$JOBS" "${tests[@]}"
 }
 
-test_with oldest "$PYTHON" 'xarray==2025.7.*' 'dask[array]==2025.7.*' zarr==3.1.1
-test_with newest "$NEWEST_PYTHON" xarray 'dask[array]' zarr
+status=0
+test_with oldest "$PYTHON" 'xarray==2025.7.*' 'dask[array]==2025.7.*' zarr==3.1.1 || status=1
+test_with newest "$NEWEST_PYTHON" xarray 'dask[array]' zarr || status=1
+exit $status

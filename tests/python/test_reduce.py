@@ -19,6 +19,8 @@ HOWS = ["sum", "mean", "std", "var", "min", "max", "count", "median"]
 WEIGHTED = HOWS[:4]
 DIMS = ["time", "member", "depth", "lat", "lon", "band"]
 pytestmark = pytest.mark.filterwarnings("ignore::RuntimeWarning", "ignore:Consolidated metadata")
+if_xarray_reduces_dates = pytest.mark.skipif(
+    "day" not in xr.Dataset({"day": ("time", np.zeros(1, "M8[ns]"))}).mean(), reason="this xarray leaves them out")
 
 
 def by_xarray(field, how, dim, by=None, weights=None):
@@ -109,6 +111,7 @@ def ocean(shape=(40, 12, 30)):
 
 
 @pytest.mark.parametrize("output, by", [(None, None), ("out.nc", "time.month"), ("out.zarr", None)])
+@if_xarray_reduces_dates
 def test_a_dataset_as_a_model_writes_it(tmp_path, output, by):
     sst = ocean()
     model = xr.Dataset({"time_bounds": (("time", "bound"), np.stack([sst.time, sst.time + 2000], 1)), "sst": sst,
@@ -225,7 +228,8 @@ def test_medians_weights_and_lists_are_steps_of_a_plan(run):
     (lambda sst: bw.reduce(sst, "mean", weights=sst[0]), "a weight is NaN"),
     (lambda sst: bw.reduce(sst, "mean", weights=sst.lat[::-1]), "different coordinates along lat"),
     (lambda sst: bw.reduce(sst, "mean", weights=sst.lat.values), "weights is a NumPy array"),
-    (lambda sst: bw.reduce(sst.to_dataset().assign(day=sst.time), "std", "time"), r"drop_vars\('day'\)"),
+    pytest.param(lambda sst: bw.reduce(sst.to_dataset().assign(day=sst.time), "std", "time"), r"drop_vars\('day'\)",
+                 marks=if_xarray_reduces_dates),
     (lambda sst: bw.reduce(sst.chunk().expand_dims(member=10**6), "mean", "time", memory="1G"), "give `output`"),
 ])
 def test_a_mistake_is_refused_before_the_job(monkeypatch, mistake, message):

@@ -26,7 +26,7 @@ def is_tested(package: str) -> bool:
 
 
 def untested() -> str | None:
-    """Names a package whose private parts must not be trusted, and the remedy."""
+    """Names a package whose private parts must not be trusted."""
     for package, (oldest, newest) in TESTED.items():
         if not is_tested(package):
             return (f"Blockwork was not tested with {package} {getattr(sys.modules[package], '__version__', '')}, but "
@@ -36,4 +36,4 @@ def untested() -> str | None:
 
 def warn_if_untested() -> None:
     if reason := untested():
-        warn(f"{reason}. So xarray reads the input itself, which gives the same answer more slowly")
+        warn(f"{reason}. So the census has xarray decode its input, which gives the same answer more slowly")
