@@ -318,7 +318,8 @@ class Translator:
     def lazy_array(self, may_translate: bool) -> LazyArray:
         self._compute_small_results()
         with contextlib.suppress(Exception):  # a task may raise anything when it is given a probe
-            require(may_translate)
+            # What `from_array` makes of an array has that array's cells, in any version.
+            require(may_translate or self._graph.dependencies[self._array.name] == {f"original-{self._array.name}"})
             translated, _ = self._translate(self._array.name)
             if translated.shape == self._array.shape:
                 return translated
