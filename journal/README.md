@@ -215,7 +215,7 @@ These pages record what reviewers found. They are not decisions.
 | [census-input](reviews/census-input.md) | What thousands of random files showed against the reference, and which files are now refused. |
 | [second-reading](reviews/second-reading.md) | A reading of the whole tree. The wrong answers lay around the protocol, and not in it. |
 | [interim-audit](reviews/interim-audit.md) | The new data path on 16 separate machines. It had three defects, one of them a wrong table, and short jobs were slower. |
-| [audit-on-separate-machines](reviews/audit-on-separate-machines.md) | The audit of ae0fd942 on 16 separate machines, from before the search for bugs. [The last audit](../docs/audit.md) replaces its verdicts. |
+| [audit-on-separate-machines](reviews/audit-on-separate-machines.md) | The audit of ae0fd942 on 16 separate machines, from before the search for bugs. [The audit of 0.1.0](reviews/audit-of-0.1.0.md) replaces its verdicts. |
 | [newcomer](reviews/newcomer.md) | Whether someone new could place five changes and explain passages drawn at random, and what was rewritten. |
 | [analyst](reviews/analyst.md) | From the wheel and the site to three analyses of real files. The answers were right, but several mistakes gave no message. |
 | [wrong-answers](reviews/wrong-answers.md) | A search for wrong answers around the Python API. The algorithms had none, but the handling of their inputs and outputs had 13. |

@@ -26,7 +26,7 @@ These were weighed by reading, and only the last was built. A refactoring has on
 
 ## The choice
 
-[The architecture](../docs/architecture.md#the-coordinators-policies) lists the policies. The methods of `Coordinator` went from 1,212
+[Their folder's page](../src/protocol/coordinator/README.md) lists the policies. The methods of `Coordinator` went from 1,212
 lines to 131, and `next_record` shows the order of all decisions on one screen. The tests in `tests/unit/coordinator/` are mostly tables: a
 row changes something about a healthy cluster of four machines, and names the decision that must follow.
 

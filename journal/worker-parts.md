@@ -22,7 +22,7 @@ These were weighed by reading, and only the last was built. A refactoring has on
 
 ## The choice
 
-[The architecture](../docs/architecture.md#the-workers-parts) lists the parts. `Worker` went from 1,100 lines to about 160. Four things
+[Their folder's page](../src/protocol/worker/README.md) lists the parts. `Worker` went from 1,100 lines to about 160. Four things
 differ from the maintainer's sketch.
 
 - **There is a `BlockRunner`.** The sketch had `Worker` route events and `RoundExecutor` touch nothing but one block. Something must

@@ -2,7 +2,7 @@
 
 Group: output. Kind: broken promise. Rank: 3. State: fixed.
 
-**Found by.** The reviewer who made [the last audit](../../docs/audit.md), in the scene `a_replaced_machine_wakes` with seed 600003.
+**Found by.** The reviewer who made [the audit of 0.1.0](../reviews/audit-of-0.1.0.md), in the scene `a_replaced_machine_wakes` with seed 600003.
 
 **How it showed.** m1 hung, another host took its name, and the first m1 woke. The job ended with its result on the second m1 and on m3, and the second m1 gave the right answer.
 The first exited with 1: "the job finished, but its result is no longer in a store here". Promise 71 says that the other machines exit with 0. The scene counts any other status against promises 1, 8 and 37.

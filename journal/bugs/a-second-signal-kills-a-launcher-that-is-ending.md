@@ -2,7 +2,7 @@
 
 Group: progress. Kind: broken promise. Rank: 3. State: fixed.
 
-**Found by.** The reviewer who made [the last audit](../../docs/audit.md), after a reproducer that sends SIGTERM twice had failed to set up its case.
+**Found by.** The reviewer who made [the audit of 0.1.0](../reviews/audit-of-0.1.0.md), after a reproducer that sends SIGTERM twice had failed to set up its case.
 
 **How it showed.** A job was sent SIGTERM, and again as soon as it had logged that it stopped. In 8 of 8 tries its launcher died of the signal, with "saving before it stops" as its last line.
 Promise 60 says that it ends with status 1, and names the command that resumes it.

@@ -6,7 +6,7 @@ Group: identity. Kind: broken promise. Rank: 3. State: fixed.
 
 **How it showed.** A machine of the audit, whose callbacks now and then draw a random number, was given its command again and exited with 2: "what the callbacks make of block 38 in round 327 has changed".
 A job of 14 steps that each draw half of the time was refused in 3 of 4 resumes. It breaks promises 35, 61, 71 and 79. No answer was wrong.
-In [the last audit](../../docs/audit.md#what-did-not-pass), seed 600508, a machine that returned with an old disk was refused so, and its report ended the other four with status 2. That breaks 51 and 53 too.
+In [the audit of 0.1.0](../reviews/audit-of-0.1.0.md#what-did-not-pass), seed 600508, a machine that returned with an old disk was refused so, and its report ended the other four with status 2. That breaks 51 and 53 too.
 The machine had been killed 3.4 s after that step, which fits the cause below, but we did not confirm that its worker had drawn. No test shows the stop of the others.
 
 **Cause.** The launch tried each sample once (`findings_for` in `runtime/step_samples.cpp`). If the worker and that trial both drew rare values, the usual one was unknown, and a resume took it for a change.

@@ -2,7 +2,7 @@
 
 Group: identity. Kind: broken promise. Rank: 3. State: fixed.
 
-**Found by.** The reviewer who made [the last audit](../../docs/audit.md), in the random trials with seeds 600105 and 600110. [An earlier check](../reviews/promises-seventh-check.md) had seen it once.
+**Found by.** The reviewer who made [the audit of 0.1.0](../reviews/audit-of-0.1.0.md), in the random trials with seeds 600105 and 600110. [An earlier check](../reviews/promises-seventh-check.md) had seen it once.
 
 **How it showed.** The callbacks of a Python job read a variable of which each machine has its own value. A machine came back with an empty disk as the job ended, or after that, and exited with 2:
 "the environment variable AUDIT_MACHINE has changed since the job began". Nothing had changed, and promise 71 says that the other machines exit with 0. Another machine gave the right answer.

@@ -1,6 +1,6 @@
 # The audit after the third search
 
-This page tells what was true then. [The last audit](../../docs/audit.md) has the verdicts that hold now. The checked commit is
+This page tells what was true then. [The audit of 0.1.0](audit-of-0.1.0.md) has later verdicts. The checked commit is
 
     0c4045138cd739022670473a2d9238494d62a104
 

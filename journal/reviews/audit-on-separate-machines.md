@@ -6,7 +6,7 @@ outside, broke their machines at random, and checked the record against each pro
     ae0fd942f88b610c2e106ff183d000bc063156bb
 
 **Much has changed since, and this page does not cover it.** It is from before the search that found [the bugs](../bugs/README.md), most of which it missed.
-[The last audit](../../docs/audit.md), on one host, has the verdicts that hold now.
+[The audit of 0.1.0](audit-of-0.1.0.md), on one host, has later verdicts.
 The rest of this page is about the commit above. Each run was made once. **Every promise that it checks was kept**, through 153 faults on 16 separate
 machines and 291 in two runs on one host. [Earlier audits](#earlier-runs) did not all pass, and a reading found [wrong answers that no audit had seen](#what-no-audit-had-seen).
 
