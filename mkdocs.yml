@@ -124,7 +124,10 @@ nav:
       - docs/promises.md
       - docs/promise-list.md
       - docs/known-issues.md
+      - docs/performance.md
       - docs/architecture.md
+      - src/README.md
+      - src/protocol/README.md
       - docs/memory.md
       - docs/audit.md
       - journal/README.md

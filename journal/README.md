@@ -4,8 +4,23 @@ The journal says why Blockwork is as it is. Each page records one design decisio
 problem and how we knew of it, the options with their figures and commits, the choice, and our wrong guesses. A page tells what was
 true when it was written, and [docs/](../docs/architecture.md) says what is true now. Records of [reviews](#reviews) are kept apart.
 
-Start with [replay](replay.md), which is the central decision, and with [results](results.md), which lists each target as met or missed.
-Each bug has a page of its own in [bugs/](bugs/README.md).
+**The reviews, audits and independent checks in this journal were all made by models.** Where a page speaks of a reviewer, a newcomer, an analyst or a first user who tried something, that was a model in that role.
+
+## The twelve decisions that explain the system
+1. [There is one kind of round](rounds.md) for exchanges, merges and broadcasts, so a block's place in the plan is one number.
+2. [Only the lost blocks run again](replay.md) after a death, and their messages are verified. If that fails, all blocks roll back.
+3. [One small record in a ledger](ledger.md) holds every decision, and changes only by compare-and-swap. So any node can become the coordinator.
+4. [Machines watch their neighbors](failure-detection.md), and a suspicion becomes urgent only once the survivors are idle.
+5. [A long record is dealt out](dealing.md) to whichever machines are idle, and a commit is its finished prefix.
+6. [Each chunk of the input is inflated once](chunk-cache.md), and a machine's workers share it.
+7. [Output leaves while the job runs](output.md), as a log that two machines replicate.
+8. [The ledger says who may publish](publishing.md), and a successor shuts out a stalled writer.
+9. [Saved work belongs to one launch](launches.md), unless all that decides the answer is known. Nothing watches the analyst's code.
+10. [Commits are copied to a place that outlasts the machines](lasting-copy.md), so any new fleet can go on.
+11. [The census takes a fixed number of rounds](census-plan.md), however many blocks an eddy crosses.
+12. [The protocol runs in a simulator](simulator.md), whose checkers never trust its own account of itself.
+
+The tables below list every page. [docs/performance.md](../docs/performance.md) has the latest figures, and each bug has a page of its own in [bugs/](bugs/README.md).
 
 ## How to read the figures
 - Figures belong to the commit and the machine that the page names. `git show HASH` shows a commit, even one whose code lost and was
@@ -13,8 +28,8 @@ Each bug has a page of its own in [bugs/](bugs/README.md).
 - A few hashes, such as 0c404513, are not in the history. They name work that was refused, or steps between 5b6c6f27 and 44ba5e86, whose separate commits were lost with a machine.
 - The pages use today's words and names. Older commits use others, which the [glossary](../docs/glossary.md#former-names) translates.
 - A *busy shared host* is a computer of 32 cores on which other work was running. Its *load* is Linux's load average.
-- A *target* is a goal that was set before the work began. *The first design* is the sketch that we started from. A *reviewer* is someone
-  who had not written the code in question. A *floor* is the least that the hardware could do, such as the time just to read the input.
+- A *target* is a goal that was set before the work began. *The first design* is the sketch that we started from. A *reviewer* is a model
+  that had not written the code in question. A *floor* is the least that the hardware could do, such as the time just to read the input.
 - In a table of options, the one in bold was chosen. Beside a target, bold marks a miss or the worst run.
 - The census's *standard input* has 16 snapshots of 16 x 1024 x 2048 cells, or 4.3 GB. A decomposition such as `--blocks 16,1,8,8` counts the
   blocks along time, depth, y and x. [bench/](../bench/README.md#the-drills) describes the drills named HEAVY, FINE, PLAIN, hot fixed and hot moving.
@@ -244,6 +259,7 @@ These pages record what reviewers found. They are not decisions.
 | [promises-sixth-check](reviews/promises-sixth-check.md) | The same, with the audit and further loads. No job under faults answered wrongly, but four new bugs showed, and 26 promises were broken. |
 | [audit-of-the-third-search](reviews/audit-of-the-third-search.md) | The audit of 0c404513, after the fixes of the third search. No job under faults answered wrongly, but two runs did not pass, and 28 promises were broken. |
 | [promises-seventh-check](reviews/promises-seventh-check.md) | The same, with random plans and with calls to the file system that fail. Five new bugs showed, and 31 promises were broken. |
+| [audit-of-0.1.0](reviews/audit-of-0.1.0.md) | The audit of the first release. No job under faults answered wrongly, but two runs did not pass, and 30 promises were broken. |
 | [launches-and-input](reviews/launches-and-input.md) | A model's independent check of launches, tickets and declared input under faults. Reading the code found five wrong answers, which random faults had missed. |
 | [changed-tests-of-the-contract](reviews/changed-tests-of-the-contract.md) | A model's second reading of the fault tests that changed when the watchers went. Six had to be made stricter. |
 | [writer-and-kernels](reviews/writer-and-kernels.md) | A model's independent check of the new seals, packed rows, kernels and inflater. No answer was wrong; two faults showed on other processors. |

@@ -29,6 +29,8 @@ Blocks compute the steps that lie within their part. The writer computes the res
 | 7,218,160, Parquet | 4.01 (4.61) | 5.31 (5.55) | 9.59 (9.60) |
 | 7,218,160, CSV | 4.79 (6.33) | 7.41 (7.48) | 10.57 (11.66) |
 
+The peers were DuckDB 2.0 and pandas 3.1. In the order of the columns, the small Parquet took 26, 111 and 172 MB of memory, the large one 260, 2,523 and 3,858 MB, and the large CSV 255, 3,821 and 4,366 MB.
+
 The floor is the disk: `dd` took 1.16 s to write and sync the output's 811 MB. Syncing the runs as well makes it about 2.4 s for this design. We are at 1.7 times that.
 About 2.4 s pass until the last run is emitted, and 1.6 s in the merge. They cannot overlap, because the first track may have a row in the last run.
 

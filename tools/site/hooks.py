@@ -16,7 +16,7 @@ HEADERS = ROOT / "include/blockwork"
 FENCE = re.compile(r"(^ *```.*?^ *```)", re.DOTALL | re.MULTILINE)
 LINK = re.compile(r"(`[^`\n]*`)|\]\((?!https?:)([^)#\s]+)")
 LANGUAGES = {".py": "python", ".cpp": "cpp", ".hpp": "cpp", ".sh": "sh", ".sbatch": "sh", ".toml": "toml"}
-SEARCHED = "README.md", "docs/", "examples/", "include/"
+SEARCHED = "README.md", "docs/", "examples/", "include/", "src/README.md", "src/protocol/README.md"
 NOT_SEARCHED = "---\nsearch: {exclude: true}\n---\n"
 
 # A page at a file:// address may run scripts, but may neither fetch a file nor start a worker from one. So the
