@@ -1,6 +1,7 @@
 #include "census/atlas_options.hpp"
 
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include <blockwork/errors.hpp>
 #include <blockwork/output.hpp>

@@ -3,6 +3,7 @@
 #include "census/census.hpp"
 
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include <blockwork/detail/long_record.hpp>
 #include <blockwork/detail/second_plan.hpp>

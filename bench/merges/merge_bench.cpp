@@ -9,6 +9,7 @@
 // clock, so it does not replay.
 
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include <CLI/CLI.hpp>
 #include <blockwork/blockwork.hpp>

@@ -1,6 +1,7 @@
 #include "grids/file_variable.hpp"
 
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include <algorithm>
 #include <blockwork/errors.hpp>

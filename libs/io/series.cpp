@@ -2,6 +2,7 @@
 // series_dates.cpp.
 
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include <algorithm>
 #include <blockwork/io/series.hpp>

@@ -1,6 +1,7 @@
 // A variable's shape, and views of it. Its cells are read in variable_read.cpp.
 
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include <algorithm>
 #include <set>

@@ -1,6 +1,7 @@
 #include "io/variable_layout.hpp"
 
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include <algorithm>
 

@@ -1,6 +1,7 @@
 // What Job::run calls: it starts either the job itself or the trials of `--check`.
 
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 #include <unistd.h>
 
 #include <blockwork/detail/earlier_outputs.hpp>

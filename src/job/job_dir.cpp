@@ -7,6 +7,7 @@
 #include <unistd.h>
 
 #include <charconv>
+#include <ctime>
 #include <nlohmann/json.hpp>
 #include <set>
 
@@ -215,8 +216,10 @@ std::vector<int> JobDir::later_jobs() const {
 }
 
 JobDir JobDir::make_new() {
-  const auto name = fmt::format("blockwork-{:%Y%m%d}-{:06x}", fmt::localtime(std::time(nullptr)),
-                                random_number() >> 40);
+  const std::time_t now = std::time(nullptr);
+  std::tm today{};
+  localtime_r(&now, &today);
+  const auto name = fmt::format("blockwork-{:%Y%m%d}-{:06x}", today, random_number() >> 40);
   std::error_code error;
   if (mkdir(name.c_str(), 0700) == 0) return JobDir(name);
   const fs::path elsewhere = fs::temp_directory_path(error) / name;

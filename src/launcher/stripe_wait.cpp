@@ -1,6 +1,7 @@
 #include "launcher/stripe_wait.hpp"
 
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include "launcher/stripe_server.hpp"
 #include "protocol/publishing/publisher.hpp"

@@ -1,4 +1,5 @@
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include <blockwork/errors.hpp>
 #include <blockwork/ghosts.hpp>

@@ -1,6 +1,7 @@
 #include "session/first_fingerprints.hpp"
 
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include <blockwork/detail/earlier_outputs.hpp>
 #include <ranges>

@@ -1,6 +1,7 @@
 #include "session/job_sequence.hpp"
 
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 #include <unistd.h>
 
 #include <blockwork/detail/refusals.hpp>

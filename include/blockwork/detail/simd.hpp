@@ -11,8 +11,11 @@
 #include <cstdint>
 
 #define HWY_IS_DEBUG_BUILD 0  // Its assertions need the library.
+// Later versions of Highway add targets for x86, so we name the ones that we use.
+#define BW_UNUSED_X86_TARGETS \
+  (((2LL << HWY_HIGHEST_TARGET_BIT_X86) - 1) & ~(HWY_SSE4 | HWY_AVX2 | HWY_AVX3))
 #define HWY_DISABLED_TARGETS \
-  (HWY_SSSE3 | HWY_AVX3_DL | HWY_SVE | HWY_SVE2 | HWY_SVE_256 | HWY_SVE2_128)
+  (BW_UNUSED_X86_TARGETS | HWY_SVE | HWY_SVE2 | HWY_SVE_256 | HWY_SVE2_128)
 
 namespace bw::detail {
 

@@ -1,6 +1,7 @@
 #include "io/formats/zarr_chunks.hpp"
 
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 #include <sys/stat.h>
 #include <unistd.h>
 #include <xxhash.h>

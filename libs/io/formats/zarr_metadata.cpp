@@ -1,6 +1,7 @@
 #include "io/formats/zarr_metadata.hpp"
 
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include <bit>
 #include <blockwork/io/description.hpp>

@@ -1,6 +1,7 @@
 #include "io/output/bucket_loan.hpp"
 
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include <blockwork/errors.hpp>
 

@@ -1,6 +1,7 @@
 #include "io/output/field_file.hpp"
 
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include <blockwork/errors.hpp>
 

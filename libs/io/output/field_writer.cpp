@@ -2,6 +2,7 @@
 // it has had every chunk exactly once.
 
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include "base/task_pool.hpp"
 #include "io/output/draft_writer.hpp"

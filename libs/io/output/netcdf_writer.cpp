@@ -1,5 +1,7 @@
 // The NetCDF library lays out the file, and then HDF5 takes chunks that are compressed already.
 
+#define H5Dread_chunk_vers 1  // HDF5 2.0 otherwise wants one more argument.
+
 #include "io/output/netcdf_writer.hpp"
 
 #include <fcntl.h>

@@ -5,6 +5,7 @@
 #include "launcher/etcd_supervisor/etcd_cluster.hpp"
 
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include <algorithm>
 #include <blockwork/errors.hpp>

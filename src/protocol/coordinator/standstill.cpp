@@ -1,6 +1,7 @@
 #include "protocol/coordinator/standstill.hpp"
 
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 
 namespace bw {
 namespace {

@@ -1,5 +1,7 @@
 // The log tells of a change of the record only once the ledger has taken it, and at most once.
 
+#include <fmt/ranges.h>
+
 #include "checkers/checker.hpp"
 
 namespace bw::sim {
