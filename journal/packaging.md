@@ -83,3 +83,17 @@ tests in roots with only Python, and is too slow for `make test`. So that a new 
 - We meant to promise GCC 11, which RHEL 9 has. It cannot dispatch on `arch=x86-64-v3`, so the guide says 12, and CMake refuses an older one by name.
 - Our first HDF5 had the default settings, and so was not thread-safe, though Debian's is. The wheel would have differed from the tested build
   in a way that no quick test shows.
+
+## Later: conda, and pip from a git URL
+2027-01-08. We ran the guide's lines for conda for the first time, with micromamba and a `git+file://` URL, outside the checkout. We had guessed that they would work, and they did not compile.
+
+| from conda-forge | what failed | the fix |
+| --- | --- | --- |
+| fmt 12.2 | `fmt::join` has moved to `ranges.h`, which 42 files lacked, and `fmt::localtime` is gone | include it; call `localtime_r` |
+| GCC 15.3 | two files had got `<string>` or `<cstdint>` by chance | include them |
+| HDF5 2.2 | `H5Dread_chunk` has one more argument | ask for its first version |
+| Highway 1.4 | it has new targets, for which our kernels built a table of a million entries | name the targets that we use, and not those that we do not |
+
+We could have pinned older libraries in the guide, but an analyst's environment shares them with other packages.
+With the fixes, the catalogs of a synthetic census through a death, and of a NetCDF file, had the bytes of the Debian build's. The quick start and the README's example ran,
+and `test_census.py`, `test_census_input.py` and `test_datasets.py` passed. No test repeats this build, and its speed was not measured.
