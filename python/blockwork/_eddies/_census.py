@@ -121,5 +121,6 @@ def _run(source: _census_input.CensusInput, own: dict[str, Any], options: dict[s
     job._inputs = present_call().rereadable
     if description:
         description.declare_in(job)
+    job._useful_processes = job.grid.block_count * job.grid.window_count
     job._meanwhile = lambda: importlib.import_module("pandas")
     return plan, job._run_here(run_options, lambda result: result.notes.update(plan.finish(result._result)))._result

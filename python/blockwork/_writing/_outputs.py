@@ -44,7 +44,7 @@ def _attributes(attrs: Attributes | None) -> dict[str, tuple]:
 
 def _plain(array: np.ndarray, dtype: np.dtype | None = None) -> np.ndarray:
     """In C order, aligned, and in this processor's byte order."""
-    return np.require(array, (dtype or array.dtype).newbyteorder("="), "CA")
+    return np.require(array, (dtype or array.dtype).newbyteorder("="), ["C", "A"])
 
 
 def _with_attributes(given: Any) -> tuple[Any, Attributes]:
