@@ -188,6 +188,8 @@ The tables below list every page. [docs/performance.md](../docs/performance.md) 
 | [wider-reduce](wider-reduce.md) | One reduction serves weights, quantiles, classes and Datasets. |
 | [overlap-rims](overlap-rims.md) | A depth is checked on the rims of each block. |
 | [tasks](tasks.md) | Fifteen common tasks beside Dask. |
+| [small-calls](small-calls.md) | A small job is sized to its input. Forks, exits and syncs are what it still costs. |
+| [unknown-versions](unknown-versions.md) | Under an untested xarray or Dask, our reader still reads the files. |
 
 ## The census
 | page | decision |
@@ -210,6 +212,7 @@ The tables below list every page. [docs/performance.md](../docs/performance.md) 
 | [eddy-atlas](eddy-atlas.md) | Links, measured variables and several thresholds come from one pass. |
 | [appending](appending.md) | A part of a record is selected, and a catalog is extended by new files. |
 | [tracks](tracks.md) | Trajectories come from an external sort, whose merge is the file's writer. |
+| [census-in-the-process](census-in-the-process.md) | `bw.census` is a job of its own process, and a Dataset reaches the rules for files with no copy. |
 
 ## Testing
 | page | decision |
@@ -267,3 +270,5 @@ These pages record what reviewers found. They are not decisions.
 | [sliding-and-stripes](reviews/sliding-and-stripes.md) | A model's independent check of jobs that slide, and of outputs in stripes, under faults. |
 | [long-records-parquet-and-kernels](reviews/long-records-parquet-and-kernels.md) | A model's independent check of long records, Parquet and the new kernels. |
 | [changed-tests-of-sliding](reviews/changed-tests-of-sliding.md) | A model's second reading of the tests that changed when jobs began to slide. A limit and several checkers had to be restored. |
+| [eddy-atlas](reviews/eddy-atlas.md) | A model's independent check of appends, selections, the fold and tracks. It found two losses of data. |
+| [calls-on-xarray](reviews/calls-on-xarray.md) | A model's independent check of `apply`, `compute` and the wider `reduce`. Most of its finds were in `append_dim`. |
