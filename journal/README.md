@@ -4,8 +4,23 @@ The journal says why Blockwork is as it is. Each page records one design decisio
 problem and how we knew of it, the options with their figures and commits, the choice, and our wrong guesses. A page tells what was
 true when it was written, and [docs/](../docs/architecture.md) says what is true now. Records of [reviews](#reviews) are kept apart.
 
-Start with [replay](replay.md), which is the central decision, and with [results](results.md), which lists each target as met or missed.
-Each bug has a page of its own in [bugs/](bugs/README.md).
+**The reviews, audits and independent checks in this journal were all made by models.** Where a page speaks of a reviewer, a newcomer, an analyst or a first user who tried something, that was a model in that role.
+
+## The twelve decisions that explain the system
+1. [There is one kind of round](rounds.md) for exchanges, merges and broadcasts, so a block's place in the plan is one number.
+2. [Only the lost blocks run again](replay.md) after a death, and their messages are verified. If that fails, all blocks roll back.
+3. [One small record in a ledger](ledger.md) holds every decision, and changes only by compare-and-swap. So any node can become the coordinator.
+4. [Machines watch their neighbors](failure-detection.md), and a suspicion becomes urgent only once the survivors are idle.
+5. [A long record is dealt out](dealing.md) to whichever machines are idle, and a commit is its finished prefix.
+6. [Each chunk of the input is inflated once](chunk-cache.md), and a machine's workers share it.
+7. [Output leaves while the job runs](output.md), as a log that two machines replicate.
+8. [The ledger says who may publish](publishing.md), and a successor shuts out a stalled writer.
+9. [Saved work belongs to one launch](launches.md), unless all that decides the answer is known. Nothing watches the analyst's code.
+10. [Commits are copied to a place that outlasts the machines](lasting-copy.md), so any new fleet can go on.
+11. [The census takes a fixed number of rounds](census-plan.md), however many blocks an eddy crosses.
+12. [The protocol runs in a simulator](simulator.md), whose checkers never trust its own account of itself.
+
+The tables below list every page. [docs/performance.md](../docs/performance.md) has the latest figures, and each bug has a page of its own in [bugs/](bugs/README.md).
 
 ## How to read the figures
 - Figures belong to the commit and the machine that the page names. `git show HASH` shows a commit, even one whose code lost and was
@@ -13,8 +28,8 @@ Each bug has a page of its own in [bugs/](bugs/README.md).
 - A few hashes, such as 0c404513, are not in the history. They name work that was refused, or steps between 5b6c6f27 and 44ba5e86, whose separate commits were lost with a machine.
 - The pages use today's words and names. Older commits use others, which the [glossary](../docs/glossary.md#former-names) translates.
 - A *busy shared host* is a computer of 32 cores on which other work was running. Its *load* is Linux's load average.
-- A *target* is a goal that was set before the work began. *The first design* is the sketch that we started from. A *reviewer* is someone
-  who had not written the code in question. A *floor* is the least that the hardware could do, such as the time just to read the input.
+- A *target* is a goal that was set before the work began. *The first design* is the sketch that we started from. A *reviewer* is a model
+  that had not written the code in question. A *floor* is the least that the hardware could do, such as the time just to read the input.
 - In a table of options, the one in bold was chosen. Beside a target, bold marks a miss or the worst run.
 - The census's *standard input* has 16 snapshots of 16 x 1024 x 2048 cells, or 4.3 GB. A decomposition such as `--blocks 16,1,8,8` counts the
   blocks along time, depth, y and x. [bench/](../bench/README.md#the-drills) describes the drills named HEAVY, FINE, PLAIN, hot fixed and hot moving.
@@ -47,6 +62,10 @@ Each bug has a page of its own in [bugs/](bugs/README.md).
 | [standing](standing.md) | One rule says what a machine that has failed may be given, and its first three silences are excused. One class judges the workers. |
 | [blocked-worker](blocked-worker.md) | A worker that is blocked outside any callback is replaced, and no thread is still starting when a node first forks. |
 | [launches](launches.md) | Saved work belongs to one launch, unless the job is closed. A ticket says which launch a process is of, and nothing watches the analyst's code. |
+| [notices](notices.md) | A machine that gets SIGTERM is emptied, and a compare-and-swap lets it go. |
+| [going-back](going-back.md) | Blocks with no live copy are computed again, in a new lineage. |
+| [counting-sides](counting-sides.md) | In a partition, a challenger counts its whole side. |
+| [one-decision-to-resume](one-decision-to-resume.md) | One pure function decides between starting, continuing, reusing and refusing. |
 
 ## Checkpoints and storage
 | page | decision |
@@ -62,6 +81,7 @@ Each bug has a page of its own in [bugs/](bugs/README.md).
 | [marking-commits](marking-commits.md) | A node syncs a mark of each commit before it acts on it, so that a ledger restored from a backup is refused. |
 | [serialization](serialization.md) | We have our own serializer, so that equal values give equal bytes and large ones are not copied. |
 | [memory](memory.md) | Processes measure what they use, and spill the blocks that will run last. The census keeps its windows, since ghosts cannot be spilled. |
+| [lasting-copy](lasting-copy.md) | Commits are copied to a place that outlasts the machines, so any fleet can go on. |
 
 ## Rounds and merges
 | page | decision |
@@ -87,6 +107,8 @@ Each bug has a page of its own in [bugs/](bugs/README.md).
 | [stragglers](stragglers.md) | The operating system's figures say which machine is starved. Running its blocks twice gained nothing over evicting it. |
 | [dealing](dealing.md) | A long record is dealt out in segments to whoever is idle, and a commit is its finished prefix. The scan only predicts, and hashes decide. |
 | [sliding-workers](sliding-workers.md) | A worker runs one window as a small job of its own, and keeps nothing between tasks. |
+| [late-machines](late-machines.md) | A job begins with the machines that are there, and gives work to later ones. |
+| [slow-links](slow-links.md) | A slow link or disk is found by a trial, and costs its machine all work and roles. |
 
 ## Processes, the network and security
 | page | decision |
@@ -100,6 +122,8 @@ Each bug has a page of its own in [bugs/](bugs/README.md).
 | [private-files](private-files.md) | Files are private by default, a directory that others can write to is refused, and a folder's mode says whether it is shared. |
 | [operators](operators.md) | `--from-start` acts only on a job that has stopped, and a machine refuses a ledger that is older than one it has seen. |
 | [slurm](slurm.md) | Each node has a Slurm step of its own, and stores are on the shared file system by default. |
+| [sessions](sessions.md) | One state machine runs a series of jobs, for a script and for a pool. |
+| [pool](pool.md) | Machines wait for jobs, which travel as values through a private directory. |
 
 ## Reading input
 | page | decision |
@@ -159,6 +183,13 @@ Each bug has a page of its own in [bugs/](bugs/README.md).
 | [quiet-mistakes](quiet-mistakes.md) | Plausible programs that gave a wrong answer with status 0 are now refused or made right. |
 | [progress-and-time-by-step](progress-and-time-by-step.md) | Workers show what they are doing in shared memory, and the launcher samples that for the bar and the report. |
 | [report](report.md) | Blocks' costs and rounds' times reach the launcher through shared memory. |
+| [apply](apply.md) | `apply` divides a dimension only on the analyst's word. |
+| [compute](compute.md) | An expression is evaluated once, into exact chunks. |
+| [wider-reduce](wider-reduce.md) | One reduction serves weights, quantiles, classes and Datasets. |
+| [overlap-rims](overlap-rims.md) | A depth is checked on the rims of each block. |
+| [tasks](tasks.md) | Fifteen common tasks beside Dask. |
+| [small-calls](small-calls.md) | A small job is sized to its input. Forks, exits and syncs are what it still costs. |
+| [unknown-versions](unknown-versions.md) | Under an untested xarray or Dask, our reader still reads the files. |
 
 ## The census
 | page | decision |
@@ -177,6 +208,11 @@ Each bug has a page of its own in [bugs/](bugs/README.md).
 | [model-grids](model-grids.md) | A model's grid is one more source of east and north velocities, with its geometry shared by a machine's workers. |
 | [reading-what-a-file-says](reading-what-a-file-says.md) | The census takes axes, holes, units and directions from the description, and asks for one option where a file does not say. |
 | [census-labels](census-labels.md) | Labels are compressed straight from their runs of cells, and matplotlib draws the map from the finished catalog. |
+| [north-fold](north-fold.md) | Every tripolar fold is a half turn of the indices, which is found from the coordinates. |
+| [eddy-atlas](eddy-atlas.md) | Links, measured variables and several thresholds come from one pass. |
+| [appending](appending.md) | A part of a record is selected, and a catalog is extended by new files. |
+| [tracks](tracks.md) | Trajectories come from an external sort, whose merge is the file's writer. |
+| [census-in-the-process](census-in-the-process.md) | `bw.census` is a job of its own process, and a Dataset reaches the rules for files with no copy. |
 
 ## Testing
 | page | decision |
@@ -197,7 +233,7 @@ These pages record what reviewers found. They are not decisions.
 | [census-input](reviews/census-input.md) | What thousands of random files showed against the reference, and which files are now refused. |
 | [second-reading](reviews/second-reading.md) | A reading of the whole tree. The wrong answers lay around the protocol, and not in it. |
 | [interim-audit](reviews/interim-audit.md) | The new data path on 16 separate machines. It had three defects, one of them a wrong table, and short jobs were slower. |
-| [audit-on-separate-machines](reviews/audit-on-separate-machines.md) | The audit of ae0fd942 on 16 separate machines, from before the search for bugs. [The last audit](../docs/audit.md) replaces its verdicts. |
+| [audit-on-separate-machines](reviews/audit-on-separate-machines.md) | The audit of ae0fd942 on 16 separate machines, from before the search for bugs. [The audit of 0.1.0](reviews/audit-of-0.1.0.md) replaces its verdicts. |
 | [newcomer](reviews/newcomer.md) | Whether someone new could place five changes and explain passages drawn at random, and what was rewritten. |
 | [analyst](reviews/analyst.md) | From the wheel and the site to three analyses of real files. The answers were right, but several mistakes gave no message. |
 | [wrong-answers](reviews/wrong-answers.md) | A search for wrong answers around the Python API. The algorithms had none, but the handling of their inputs and outputs had 13. |
@@ -226,6 +262,7 @@ These pages record what reviewers found. They are not decisions.
 | [promises-sixth-check](reviews/promises-sixth-check.md) | The same, with the audit and further loads. No job under faults answered wrongly, but four new bugs showed, and 26 promises were broken. |
 | [audit-of-the-third-search](reviews/audit-of-the-third-search.md) | The audit of 0c404513, after the fixes of the third search. No job under faults answered wrongly, but two runs did not pass, and 28 promises were broken. |
 | [promises-seventh-check](reviews/promises-seventh-check.md) | The same, with random plans and with calls to the file system that fail. Five new bugs showed, and 31 promises were broken. |
+| [audit-of-0.1.0](reviews/audit-of-0.1.0.md) | The audit of the first release. No job under faults answered wrongly, but two runs did not pass, and 30 promises were broken. |
 | [launches-and-input](reviews/launches-and-input.md) | A model's independent check of launches, tickets and declared input under faults. Reading the code found five wrong answers, which random faults had missed. |
 | [changed-tests-of-the-contract](reviews/changed-tests-of-the-contract.md) | A model's second reading of the fault tests that changed when the watchers went. Six had to be made stricter. |
 | [writer-and-kernels](reviews/writer-and-kernels.md) | A model's independent check of the new seals, packed rows, kernels and inflater. No answer was wrong; two faults showed on other processors. |
@@ -233,3 +270,5 @@ These pages record what reviewers found. They are not decisions.
 | [sliding-and-stripes](reviews/sliding-and-stripes.md) | A model's independent check of jobs that slide, and of outputs in stripes, under faults. |
 | [long-records-parquet-and-kernels](reviews/long-records-parquet-and-kernels.md) | A model's independent check of long records, Parquet and the new kernels. |
 | [changed-tests-of-sliding](reviews/changed-tests-of-sliding.md) | A model's second reading of the tests that changed when jobs began to slide. A limit and several checkers had to be restored. |
+| [eddy-atlas](reviews/eddy-atlas.md) | A model's independent check of appends, selections, the fold and tracks. It found two losses of data. |
+| [calls-on-xarray](reviews/calls-on-xarray.md) | A model's independent check of `apply`, `compute` and the wider `reduce`. Most of its finds were in `append_dim`. |

@@ -1,6 +1,7 @@
 #include "census/atlas_options.hpp"
 
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include <blockwork/errors.hpp>
 #include <blockwork/output.hpp>
@@ -39,7 +40,7 @@ std::string replaced(std::string text, const std::string& mark, const std::strin
 
 // Calls `visit(option, path)` for each path that is given.
 void for_each_path(OutputPaths& paths, const auto& visit) {
-  visit("the catalog", paths.catalog);
+  if (!paths.catalog.empty()) visit("the catalog", paths.catalog);
   if (paths.labels) visit("--labels", *paths.labels);
   if (paths.links) visit("--links", *paths.links);
   if (paths.map) visit("--map", *paths.map);

@@ -1,6 +1,7 @@
 // What Job::run calls: it starts either the job itself or the trials of `--check`.
 
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 #include <unistd.h>
 
 #include <blockwork/detail/earlier_outputs.hpp>
@@ -61,16 +62,6 @@ Protected check_outputs(const detail::Plan& plan, const RunOptions& options) {
   return found;
 }
 
-std::optional<Bytes> take_turn(std::string_view identity, const Outputs& outputs,
-                               const detail::RunTurn& run, const detail::Plan* plan) {
-  JobSequence* const sequence = JobSequence::of_this_process();
-  if (sequence == nullptr) throw std::logic_error("this program's jobs do not take turns");
-  std::optional<Bytes> saved =
-      sequence->take_turn(hash_of(Bytes::copy_of(identity)), outputs, run, plan);
-  if (sequence->has_ended()) sequence->exit_as_the_leader_did();
-  return saved;
-}
-
 // The program's `finish` may take any time, and what it adds to the outputs is the job's work.
 void run_finish(const detail::Plan& plan, const RunOptions& options, const Finish& finish,
                 Result& result) {
@@ -129,8 +120,10 @@ Result run_in_turn(const detail::Plan& plan, const RunOptions& options, const Fi
     };
     result = run_job(plan, options, finish_and_share, check_outputs(plan, options));
   };
-  const Bytes identity = to_bytes(JobSequence::of_this_process()->identify(plan, options));
-  const std::optional<Bytes> saved = take_turn(identity.text(), plan.outputs, run, &plan);
+  JobSequence& sequence = *JobSequence::of_this_process();
+  const Hash identity = hash_of(to_bytes(sequence.identify(plan, options)));
+  const std::optional<Bytes> saved = sequence.take_turn(identity, plan.outputs, run, plan);
+  if (sequence.has_ended()) sequence.exit_as_the_leader_did();
   if (result) return std::move(*result);
 
   auto shared = from_bytes<SharedResult>(saved.value());
@@ -194,11 +187,6 @@ void detail::end_program(int exit_status) {
 
 bool detail::takes_turns() { return JobSequence::of_this_process() != nullptr; }
 
-std::optional<Bytes> detail::take_turn(std::string_view identity, const Outputs& outputs,
-                                       const RunTurn& run) {
-  return bw::take_turn(identity, outputs, run, nullptr);
-}
-
 Result detail::launch(const Plan& plan, const RunOptions& options, const Finish& own_finish) {
   const Finish finish = !own_finish ? Finish() : [&](Result& result) {
     run_finish(plan, options, own_finish, result);
@@ -207,12 +195,14 @@ Result detail::launch(const Plan& plan, const RunOptions& options, const Finish&
   options.warn_of_misspellings();
   if (options.command.empty()) StopSignals::forget();  // a notebook's next cell is a new request
   leave_to_pool_if_asked(plan, options);
+  if (const Launch& second =
+          launch_of_second_plan()) {  // The first plan's launch goes on from here.
+    check_outputs(plan, options);
+    return second(plan, options, finish).value_or(Result());
+  }
   std::optional<Result> result;
   try {
-    if (const Launch& second = launch_of_second_plan()) {
-      check_outputs(plan, options);
-      result = second(plan, options, finish);
-    } else if (options.check) {
+    if (options.check) {
       check_outputs(plan, options);
       result = check_job(plan, options);
       write_output(*result, finish, options);

@@ -7,6 +7,7 @@
 #include <unistd.h>
 
 #include <charconv>
+#include <ctime>
 #include <nlohmann/json.hpp>
 #include <set>
 
@@ -42,12 +43,10 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(JobPosition, ordinal, serial, identity, named
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(JobFile, executable, command, cwd, host, position, fingerprint,
                                    machines, processes, ledger, own_etcd, node, first_node, start,
                                    resources_by_request, node_instances)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(JobPlace, dir, position, is_new, resumed, from_start, may_differ,
-                                   may_be_followed, others_from_start)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PoolPlace, dir, job, machines_on_host)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Handover, resumed, from_start, resume_dir, process, node,
                                    takes_turns, pool, may_be_followed, first_node, start, ticket,
-                                   finished_jobs, serial, program, place)
+                                   finished_jobs, serial)
 
 namespace {
 
@@ -215,8 +214,10 @@ std::vector<int> JobDir::later_jobs() const {
 }
 
 JobDir JobDir::make_new() {
-  const auto name = fmt::format("blockwork-{:%Y%m%d}-{:06x}", fmt::localtime(std::time(nullptr)),
-                                random_number() >> 40);
+  const std::time_t now = std::time(nullptr);
+  std::tm today{};
+  localtime_r(&now, &today);
+  const auto name = fmt::format("blockwork-{:%Y%m%d}-{:06x}", today, random_number() >> 40);
   std::error_code error;
   if (mkdir(name.c_str(), 0700) == 0) return JobDir(name);
   const fs::path elsewhere = fs::temp_directory_path(error) / name;
@@ -352,6 +353,21 @@ void JobDir::remove_stores() const {
     const std::string name = entry.path().filename();
     if (is_local_store(name)) fs::remove_all(through_held(path_ / name), ignored);
   }
+}
+
+// job.json goes first, so that what a death leaves behind is not taken for a job to resume.
+void JobDir::remove_all() const {
+  const HeldFolder held = HeldFolder::own(path_);
+  if (!held.is_own() || !later_jobs().empty()) return remove_stores();
+  std::error_code ignored;
+  if (!fs::remove(through_held(path_ / "job.json"), ignored)) return;
+  for (const std::string& name : storage::names_in(path_).value_or(std::vector<std::string>()))
+    fs::remove_all(through_held(path_ / name), ignored);
+  remove_if_empty();
+}
+
+void JobDir::remove_if_empty() const {
+  rmdir((through_held(path_.parent_path()).path() / path_.filename()).c_str());
 }
 
 // job.json goes last, so that what a death leaves behind is still known to be a job's.

@@ -1,6 +1,7 @@
 #include "census/input/file_source.hpp"
 
 #include <algorithm>
+#include <blockwork/detail/computed_input.hpp>
 #include <set>
 
 #include "census/input/lost_land.hpp"
@@ -30,6 +31,7 @@ class FileSource : public Source {
     if (!model_.is_plain) return Source::stored_cell_bytes();
     return u().encoding_at({0, 0, 0, 0}).cell_bytes() + v().encoding_at({0, 0, 0, 0}).cell_bytes();
   }
+  bool pays_for_each_read() const override { return bw::detail::is_computed(u()); }
   bool is_remote() const override { return is_remote_; }
   bw::Rereadable rereadable() const override { return model_.rereadable; }
 

@@ -62,6 +62,39 @@ TEST(Lasting, ANewFleetComputesWhileItFetchesTheEarlierOutput) {
   EXPECT_EQ(story.result.events["pause"], 0);
 }
 
+// The place fails a little before the whole fleet goes, so that its copy lags; or just after. It
+// returns two seconds after the new fleet has gone back to the input.
+TEST(Lasting, AnOutageOfThePlaceDoesNotCostTheCopy) {
+  struct Outage : Observer {
+    explicit Outage(World& world) : world(world) { world.add_observer(*this); }
+
+    void on_record(const Record* before, const Record& after) override {
+      if (!is_new_lineage(before, after)) return;
+      origin = after.commit ? after.commit->round : Round();
+      if (after.commit) return;
+      copied = before->lasting->round;
+      world.timeline.after(2s, [this] { --world.lasting.down; });
+    }
+
+    World& world;
+    Round copied, origin;
+  };
+  for (const Duration fails_at : {12s, 15s}) {
+    Scenario scenario = long_record(4, 3, 400);
+    scenario.job_time *= 5;
+    scenario.settings.on_loss = OnLoss::redo;
+    scenario.faults = {{.kind = "clock-jump", .lasts = 10h}, {.kind = "turnover", .wait = 14s}};
+    sim::Run run(scenario, false);
+    Outage outage(run.world());
+    run.world().timeline.after(fails_at, [&] { ++run.world().lasting.down; });
+    RunResult result = run.finish();
+    EXPECT_FALSE(result.violation) << result.violation->text;
+    EXPECT_GT(outage.copied, Round());
+    EXPECT_EQ(outage.origin, outage.copied);
+    EXPECT_EQ(result.events["reinstate"], 1);
+  }
+}
+
 TEST(Lasting, ALargeJobWritesAboutOneObjectForEachStripe) {
   Scenario scenario = long_record(36, 0, 1000);
   scenario.hardware.disk_latency = 100us;
@@ -98,6 +131,48 @@ TEST(Lasting, ACopyOutlastsTheCommitThatItIsOf) {
     Story story(scenario);
     EXPECT_EQ(story.first_copied, story.first_committed) << seed;
   }
+}
+
+// Two machines upload their parts of the first copy, and later die with a shard of a newer commit.
+// The coordinator's own upload hangs until the job has gone back to its input and committed again.
+TEST(Lasting, ACopyOfALineageThatWasGivenUpIsNotRecorded) {
+  struct Faults : Observer {
+    explicit Faults(World& its) : world(its) {}
+
+    void on_record(const Record* /*before*/, const Record& after) override {
+      if (!after.commit) return;
+      Machine& coordinator = world.machine_named(after.view->coordinator.name);
+      world.lasting.hung_for =
+          after.lineage.number == 0 ? std::optional(coordinator.index) : std::nullopt;
+      if (after.commit->round < Round(100)) return;
+      for (const Shard& shard : after.commit->shards) {
+        std::set<Machine*> holders;
+        for (const MachineId holder : shard.holders)
+          holders.insert(&world.machine_named(after.view->member(holder).node.name));
+        if (holders.contains(&coordinator) || std::exchange(has_struck, true)) continue;
+        EXPECT_TRUE(!after.lasting && world.lasting.writes() > 0);
+        for (Machine& one : world.machines) {
+          if (holders.contains(&one)) world.timeline.after(1ms, [&one] { one.lose_power(); });
+        }
+      }
+    }
+
+    World& world;
+    bool has_struck = false;
+  };
+  Scenario scenario{
+      .seed = 1, .job = {.grid = {.blocks = 24}}, .declare = long_job, .job_time = 20s};
+  scenario.hardware.workers_by_machine.assign(4, 1);
+  scenario.settings = {.machines = 4, .commit_every = 20, .on_loss = OnLoss::redo};
+  scenario.settings.has_lasting_place = true;
+  scenario.faults.assign(2, {.kind = "clock-jump", .lasts = 10h});  // for the checkers to count
+  sim::Run run(scenario, false);
+  Faults faults(run.world());
+  run.world().add_observer(faults);
+  RunResult result = run.finish();
+  EXPECT_FALSE(result.violation) << result.violation->text;
+  EXPECT_EQ(result.events["redo"], 1);
+  EXPECT_GT(result.events["lasting-copy"], 0);
 }
 
 TEST(Lasting, AnotherHolderStandsInForOneThatCannotWrite) {
