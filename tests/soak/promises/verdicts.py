@@ -26,6 +26,8 @@ TRIED_BY = {
     "fault: full_disk": [31, 32],
     "fault: kill_and_move_to_other_hosts": [34],
     "fault: turnover": [34],
+    "fault: turnover_in_an_outage": [34],
+    "fault: turnover_with_notice": [34, 60],
     "fault: split": [39],
     "fault: cut_large_packets": [40],
     "fault: cut_udp": [43],
