@@ -45,6 +45,8 @@ struct ValuesWanted {
 struct ValuesGiven {
   Epoch rolled_back;  // the sender's, so that no value passes from one launch to another
   std::vector<std::pair<ValueName, SlideValue>> values;  // none, if it only opens the connection
+  // These were sent earlier on this connection. So any that have not arrived by now are lost.
+  std::vector<ValueName> sent_before{};
 };
 
 // ---- From the coordinator

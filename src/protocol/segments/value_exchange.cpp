@@ -47,6 +47,8 @@ void ValueExchange::on_given(const ValuesGiven& given) {
     const auto wanted = wanted_.find(name);
     if (wanted != wanted_.end()) wanted->second = value;
   }
+  for (const ValueName& name : given.sent_before)  // The next request for it is then a new one.
+    std::erase_if(asked_at_, [&](const auto& entry) { return entry.first.name == name; });
 }
 
 const SlideValue* ValueExchange::fetched(const ValueName& name) const {
@@ -66,6 +68,7 @@ void ValueExchange::on_wanted(const ValuesWanted& wanted) {
   serve();
 }
 
+// An answer that is overdue may only be queued on a slow link, which a second would clog further.
 void ValueExchange::serve() {
   const Time forgotten = context_.now - repeats_missed_before_forgetting * repeat_interval();
   std::erase_if(requests_, [&](const auto& entry) { return entry.second.asked_at < forgotten; });
@@ -76,7 +79,9 @@ void ValueExchange::serve() {
     const Duration on_its_way =
         repeat_interval() + std::chrono::seconds(value->bytes.size() / slowest_bytes_per_second);
     request.due_at = context_.now + on_its_way * std::min(++request.answers, max_times_as_patient);
-    context_.host.send(node, Lane::bulk, ValuesGiven{view_->rolled_back, {{name, *value}}});
+    context_.host.send(node, Lane::bulk,
+                       request.answers == 1 ? ValuesGiven{view_->rolled_back, {{name, *value}}}
+                                            : ValuesGiven{view_->rolled_back, {}, {name}});
   }
 }
 

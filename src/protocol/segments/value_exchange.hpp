@@ -28,7 +28,7 @@ class ValueExchange {
  private:
   struct Request {
     Time asked_at{};
-    Time due_at{};  // A request that is repeated after this shows that the answer was lost.
+    Time due_at{};  // A request that is repeated after this shows that the answer is overdue.
     std::uint32_t answers = 0;
   };
 
