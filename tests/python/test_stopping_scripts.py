@@ -3,8 +3,6 @@
 import contextlib
 import json
 import os
-import pathlib
-import re
 import shutil
 import signal
 import socket
@@ -13,7 +11,7 @@ import sys
 import time
 
 import pytest
-from harness import BLOCKWORK, blockwork, wait_until, words
+from harness import BLOCKWORK, blockwork, send_signal, wait_until, words
 from scripts import (LOCAL, PARTS, advice_of, paused_node, printed, start, start_etcd, start_nodes, stop_in_the_gap,
                      wait_until_reached, write, write_with_gap)
 
@@ -86,21 +84,15 @@ def test_nor_does_a_census_count_it_twice(jobs):
     write(jobs, 'bw.census(synthetic=(4000, 100, 256, 256), output="e.csv")')
     launcher = start(jobs, "--commit 1000000 --dir job")
     launcher.wait_for(lambda status: status["state"] == "running" and status["round"] > 0)
-    census, = map(int, pathlib.Path("/proc/{0}/task/{0}/children".format(launcher.process.pid)).read_text().split())
-    os.kill(census, signal.SIGSTOP)  # so that what it is sent can be seen
-    wait_until(lambda: "(stopped)" in pathlib.Path(f"/proc/{census}/status").read_text(), "the census to stop")
+    workers = [pid for machine in launcher.status()["machines"] for pid in machine["pids"][1:]]
+    send_signal(workers, signal.SIGSTOP)  # so that it cannot end meanwhile
     launcher.process.terminate()
-    wait_until(lambda: is_pending(census, signal.SIGTERM), "the request to be passed on")
-    launcher.process.send_signal(signal.SIGINT)
-    time.sleep(0.5)  # it would have been passed on by now
-    is_told_to_quit = is_pending(census, signal.SIGINT)
-    os.kill(census, signal.SIGCONT)
+    wait_until(lambda: "saving before" in launcher.stderr, "the signal to be seen")
+    subprocess.run(["sh", "-c", f"kill -INT {launcher.process.pid}"], check=True)
+    time.sleep(0.5)  # a second request would have ended it by now
+    is_told_to_quit = launcher.process.poll() is not None
+    send_signal(workers, signal.SIGCONT)
     assert not is_told_to_quit and advice_of(launcher)
-
-
-def is_pending(pid, number):
-    mask = re.search(r"ShdPnd:\s*(\w+)", pathlib.Path(f"/proc/{pid}/status").read_text())[1]
-    return int(mask, 16) >> (number - 1) & 1
 
 
 def test_stores_that_nobody_asked_for_go_when_the_script_has_ended_well(jobs):
@@ -191,25 +183,20 @@ job.run()""")
 
 
 @pytest.mark.parametrize("on_nodes", [False, True])
-def test_sigterm_before_a_census_has_its_handler_names_the_command_that_resumes(jobs, on_nodes):
+def test_sigterm_while_a_census_inspects_its_input_ends_a_script_that_resumes(jobs, on_nodes):
     write_with_gap(jobs, """
-if os.path.exists("gap"):
-    bw._eddies._census._command = lambda: "./slow-start"
+def inspect_slowly(*arguments, plain=bw._eddies._census._input_of):
+    pause()
+    return plain(*arguments)
+bw._eddies._census._input_of = inspect_slowly
 held("never")
 print(len(bw.census(synthetic=(2, 1, 128, 128))) > 0)""")
-    (jobs.folder / "slow-start").write_text("#!/bin/sh\ntouch paused-$PPID\nexec sleep 1000\n")
-    (jobs.folder / "slow-start").chmod(0o700)
     launchers = start_nodes(jobs) if on_nodes else [start(jobs)]
-    for launcher in launchers:
-        paused_node(jobs, [launcher])
-        # The script passes signals on once it has started the command.
-        status = pathlib.Path(f"/proc/{launcher.process.pid}/status")
-        wait_until(lambda: int(re.search(r"SigCgt:\s*(\w+)", status.read_text())[1], 16) >> signal.SIGTERM - 1 & 1,
-                   "its handler")
-        launcher.process.terminate()
-    advice = list(map(advice_of, launchers))
+    stop_in_the_gap(jobs, launchers)
+    assert paused_node(jobs, launchers).wait() == -signal.SIGTERM  # as anywhere between two jobs
     (jobs.folder / "gap").unlink()
-    assert printed(jobs, *advice) == "True\n"
+    dirs = "ab" if on_nodes else jobs.folder.glob("blockwork-*")
+    assert printed(jobs, *(["resume", one] for one in dirs)) == "True\n"
 
 
 def test_sigterm_while_a_job_is_published_names_the_command_that_resumes(jobs):

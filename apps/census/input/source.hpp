@@ -147,6 +147,9 @@ class Source {
   // Whether it reads no input, and so needs no cache.
   virtual bool computes_cells() const { return false; }
 
+  // Whether no cache holds its cells, so that reading them early would only double the work.
+  virtual bool pays_for_each_read() const { return false; }
+
   // Whether each read takes tens of milliseconds, so that many must be under way.
   virtual bool is_remote() const { return false; }
 
@@ -165,6 +168,7 @@ class Source {
   // Hints that a box will be read soon, and that this block has read it for the last time.
   virtual void prefetch(const bw::Box& /*box*/) {}
   virtual void release(const bw::Box& /*box*/) {}
+  virtual bool is_on_its_way(const bw::Box& /*box*/) const { return false; }  // as bw::Variable's
   // A hint that a block has read the last of its levels.
   virtual void finish(const bw::Box& /*bounds*/) {}
 
