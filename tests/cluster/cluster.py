@@ -200,6 +200,9 @@ class Cluster:
 
     def answers(self, machines):
         """Those of them that gave the answer. All must end well, unless they were killed."""
+        for machine in self:
+            for run in machine.runs:
+                run.may_go_back = self.lineages_allowed > 0
         return [machine for machine in machines if machine.node.wait() != -signal.SIGKILL
                 and self.load.check(machine.node.outcome(), machine.home)]
 

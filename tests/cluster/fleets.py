@@ -78,6 +78,8 @@ class Fleets:
     def finish(self):
         """Checks that the present fleet gives the right answer, once."""
         self.shim.allow(FOR_EVER)
+        for node in self.nodes:
+            node.may_go_back = True  # to the lasting copy; see check_never_went_behind
         outcomes = [node.outcome() for node in self.nodes]
         assert sum(self.load.check(outcome, self.home) for outcome in outcomes) == 1
         for node in self.nodes + self.gone:

@@ -89,6 +89,7 @@ class Job:
 
     def __init__(self, command, dir, output, cwd=None):
         self.dir = Path(dir)
+        self.may_go_back = False
         self._stdout, self._stderr = Path(f"{output}.stdout"), Path(f"{output}.stderr")
         with self._stdout.open("w") as stdout, self._stderr.open("w") as stderr:
             self.process = subprocess.Popen(command, stdin=subprocess.DEVNULL, stdout=stdout,
@@ -158,6 +159,11 @@ class Job:
         for note in self.events():
             assert note["event"] != "worker-ended" or re.search("Killed|has stopped", note["detail"]), note
 
+    def has_gone_back(self):
+        """That gives the right answer too, and so would hide the loss."""
+        return any(b"what was lost is computed again" in log.read_bytes()
+                   for log in self.dir.glob("logs/*.jsonl") if log.is_file())
+
     def wait(self):
         """The exit status, once it is checked that nothing was left running."""
         try:
@@ -172,6 +178,7 @@ class Job:
     def outcome(self, exit_status=0):
         """The JSON outcome of a job that was started with --json."""
         assert self.wait() == exit_status, self.stderr
+        assert self.may_go_back or not self.has_gone_back(), "the job has lost a commit, and computed it again"
         return json.loads(self.stdout)
 
     def kill(self):

@@ -25,7 +25,7 @@ class LocalTrial:
                          f"--merge-every {choice([1, 10])} --hot {choice(['none', 'fixed'])}")
         machines = self.random.randint(3, 5)
         options = words("--machines", machines, "--processes 2 --commit", choice(["auto", "every", 5]),
-                        "--recovery", choice(["replay", "rollback"]),
+                        "--recovery", choice(["replay", "rollback"]), "--on-loss wait",
                         "--ledger", choice(["dir", "dir", "etcd"]))
         job = self.jobs.start(*load.command[1:], *options)
         victims = self.random.sample(range(machines), choice([1, 1, 2]))

@@ -39,7 +39,7 @@ def test_a_lost_stripe_is_made_again_and_its_holders_wake_to_find_it_overtaken(c
     cluster.wait_for(lambda status: (status["committed_round"] or 0) >= lost, advance=True)
     for machine in holders:
         machine.signal(signal.SIGCONT)
-    assert givers_of(cluster) == [writer]
+    assert givers_of(cluster) == [writer] and any(machine.node.has_gone_back() for machine in cluster)
     assert "it computes them again" in writer.node.stderr and "has given up its commit" in writer.node.stderr
 
 
@@ -50,7 +50,8 @@ def test_holders_that_return_before_they_are_overtaken_bring_their_commit_back(c
     cluster.wait_for(lambda status: (status["committed_round"] or 0) > 60, advance=True)
     stop(holders)
     lost = wait_for_redo(cluster, holders)
-    cluster.wait_for(lambda status: 2 < status["round"] < lost, advance=True)
+    cluster.allow(24)  # only once, since one machine needs so few sends that it would outrun its status
+    cluster.wait_for(lambda status: 2 < status["round"] < lost)
     cluster.lineages_allowed = 2
     for machine in holders:
         machine.signal(signal.SIGCONT)
