@@ -1,4 +1,5 @@
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include <algorithm>
 #include <blockwork/io/dataset.hpp>
@@ -10,8 +11,6 @@
 #include "io/rereadable.hpp"
 #include "io/variable_layout.hpp"
 #include "objects/access.hpp"
-#include "objects/signed_urls.hpp"
-#include "objects/url.hpp"
 
 namespace bw {
 namespace {
@@ -66,7 +65,7 @@ Variable DataFile::variable(const std::string& name) const {
   }
   auto array = std::make_shared<const io::StoredArray>(index_, info - variables().data());
   check_lengths_of_axes(*this, *info);
-  io::ChunkReader::offer(array);
+  if (array->supplier() == nullptr) io::ChunkReader::offer(array);
   const Coords shape = array->shape();
   Coords origin = shape;
   Coords axes = shape;
@@ -165,10 +164,6 @@ Rereadable Dataset::rereadable() const {
     for (std::size_t i = 0; i < file.variables().size(); ++i) input.add(file.index(), i);
   }
   return input.rereadable();
-}
-
-std::string signed_url(const std::string& url) {
-  return objects::is_web(url) ? objects::with_signature(url) : url;
 }
 
 void set_bucket_alias(const std::string& alias, const std::string& settings) {

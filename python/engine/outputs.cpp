@@ -8,43 +8,18 @@
 #include <nanobind/stl/tuple.h>
 #include <nanobind/stl/vector.h>
 
+#include <blockwork/detail/appending.hpp>
 #include <blockwork/io/excerpt.hpp>
 #include <blockwork/io/field.hpp>
 #include <blockwork/io/table.hpp>
 #include <blockwork/io/whole_file.hpp>
 
+#include "attributes.hpp"
 #include "io/output/read_back.hpp"
 #include "loan.hpp"
 
 namespace engine {
 namespace {
-
-using Names = std::vector<std::string>;
-using Dtype = std::pair<std::string, std::uint32_t>;  // NumPy's kind and itemsize
-// A type, and as in bw::Attribute: a text, numbers, the same as integers, and a list of texts.
-using Attributes =
-    std::map<std::string,
-             std::tuple<Dtype, std::string, std::vector<double>, std::vector<std::int64_t>, Names>>;
-
-bw::ElementType element_type(const Dtype& dtype) {
-  return {static_cast<bw::ElementType::Kind>(dtype.first.at(0)), dtype.second};
-}
-
-bw::DataType data_type(const Dtype& dtype) {
-  for (std::uint8_t index = 0; is_number(bw::DataType{index}); ++index) {
-    if (bw::element_type(bw::DataType{index}) == element_type(dtype)) return bw::DataType{index};
-  }
-  return bw::DataType::text;
-}
-
-bw::Attributes converted(const Attributes& given) {
-  bw::Attributes attributes;
-  for (const auto& [name, value] : given) {
-    const auto& [dtype, text, numbers, integers, words] = value;
-    attributes[name] = {data_type(dtype), text, numbers, integers, words};
-  }
-  return attributes;
-}
 
 // What Job::write_table asks of a table. Its rows are a count, and an array for each column.
 struct Table {
@@ -154,6 +129,10 @@ void bind_field(nb::module_& module) {
              field.shaped_variable(name, dimensions, chunk, converted(attributes));
            })
       .def("may_replace_input", &Field::may_replace_input)
+      .def("succeed",
+           [](Field& field, const std::string& stamp, const std::string& note) {
+             bw::detail::set_succession(*field.output(), {note, stamp});
+           })
       .def("along_loop", &Field::along_loop)
       .def("is_published",
            [](const Field& field) {
@@ -191,6 +170,12 @@ bool is_as_published(const std::string& path, int held, const nb::bytes& summary
   return bw::io::is_as_published(path, held, copy);
 }
 
+std::string stamp_of_earlier_output(const std::string& path) {
+  const Interruptible interruptible;
+  const nb::gil_scoped_release waiting;
+  return bw::detail::find_earlier_output(path).stamp;
+}
+
 void bind_whole_file(nb::module_& module) {
   nb::class_<bw::WholeFile>(module, "WholeFile")
       .def(
@@ -216,12 +201,17 @@ void bind_outputs(nb::module_& module, nb::class_<Job>& job_class) {
   bind_table(module);
   bind_field(module);
   bind_whole_file(module);
+  module.def("stamp_of_earlier_output", stamp_of_earlier_output);
   module.def("read_excerpt", read_excerpt);
   module.def("is_as_published", is_as_published);
   job_class.def("set_provenance",
                 [](Job& job, const Names& command,
                    const std::map<std::string, std::string>& settings, const Names& inputs) {
-                  job.plan().provenance = {command, settings, inputs};
+                  bw::Provenance all = job.adopted.value_or(bw::Provenance());
+                  all.command = command;
+                  all.settings.insert(settings.begin(), settings.end());
+                  all.inputs.insert(all.inputs.end(), inputs.begin(), inputs.end());
+                  job.plan().provenance = std::move(all);
                 });
   job_class.def("write_windows", [](Job& job, const Table& table, Callback rows_of) {
     job.joined.value().write_table(table, [rows_of](Value& joined, const bw::Block& block) {

@@ -1,6 +1,7 @@
 #include "status/progress_display.hpp"
 
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 #include <sys/ioctl.h>
 #include <unistd.h>
 
@@ -63,7 +64,7 @@ ProgressDisplay::ProgressDisplay(const detail::Plan& plan, const JobDir& dir)
 ProgressDisplay::Style ProgressDisplay::style_for(const detail::Plan& plan) {
   if (Handover::from_environment().pool) return Style::none;
   if (plan.on_progress) return Style::hook;
-  // Set only by bw.census, which reads the command's progress to show it in a notebook. It is off
+  // Set only by bench/long_records.py, which reads the command's progress to time it. It is off
   // because people cannot read it. It has no gain to measure, and no journal entry.
   if (std::getenv("BLOCKWORK_PROGRESS_AS_JSON") != nullptr) return Style::json;
   return isatty(STDERR_FILENO) != 0 ? Style::bar : Style::lines;
@@ -85,6 +86,10 @@ void ProgressDisplay::show(const Status& status, const Completion& completion,
   if (status.state != JobState::failed) announce_changes(status);
   advance(status, completion);
   if (input.bytes_used == 0) reading_since_ = Clock::now();
+  if (is_quiet() && (style_ == Style::lines || style_ == Style::bar)) {
+    shown_ = status;
+    return;
+  }
   if (style_ != Style::lines) {
     draw_bar(details(status, completion, input));
   } else if (const std::string line = input.bytes_used > 0 && status.state == JobState::running
@@ -117,6 +122,11 @@ void ProgressDisplay::announce_changes(const Status& status) {
     announce(commit ? fmt::format("the job goes on from round {}, the latest that is wholly there",
                                   commit->round.value)
                     : "the job has given up its commit, and loads its input again");
+    if (const auto& kept = status.record->set_aside.lasting) {
+      announce(fmt::format(
+          "the lasting copy of round {} cannot be read; the job returns to it if that changes",
+          kept->round.value));
+    }
   }
   if (status.counters.recoveries > shown_.counters.recoveries) {
     announce(fmt::format("recovery {}: {} blocks moved", status.counters.recoveries,

@@ -1,6 +1,7 @@
 #include "census/input/file_source.hpp"
 
 #include <algorithm>
+#include <blockwork/detail/computed_input.hpp>
 #include <set>
 
 #include "census/input/lost_land.hpp"
@@ -30,6 +31,7 @@ class FileSource : public Source {
     if (!model_.is_plain) return Source::stored_cell_bytes();
     return u().encoding_at({0, 0, 0, 0}).cell_bytes() + v().encoding_at({0, 0, 0, 0}).cell_bytes();
   }
+  bool pays_for_each_read() const override { return bw::detail::is_computed(u()); }
   bool is_remote() const override { return is_remote_; }
   bw::Rereadable rereadable() const override { return model_.rereadable; }
 
@@ -50,6 +52,17 @@ class FileSource : public Source {
       for (const bw::StoredPart& part : axes().stored_parts(values, cells))
         values.prefetch(part.box);
     }
+  }
+
+  bool is_on_its_way(const bw::Box& box) const override {
+    for (std::size_t c = 0; c < model_.fields.size(); ++c) {
+      const bw::Variable& values = model_.fields[c].values;
+      const bw::Box cells = model_.cells_read(c, with_margin(box));
+      for (const bw::StoredPart& part : axes().stored_parts(values, cells)) {
+        if (values.is_on_its_way(part.box)) return true;
+      }
+    }
+    return false;
   }
 
   void check_no_packed_land(const Extremes& extremes) const override {

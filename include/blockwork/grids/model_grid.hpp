@@ -56,6 +56,11 @@ struct ModelOptions {
   // land is missing or masked (journal/reading-what-a-file-says.md).
   bool land_is_marked = false;
 
+  // Takes each value of a measured variable for the cell that has its indices. It is off because a
+  // variable on faces or corners would be half a cell out of place. Turn it on for one that lies on
+  // the cells without saying so, or if that is near enough (journal/reviews/eddy-atlas.md).
+  bool measure_by_index = false;
+
   // For whoever opens the Dataset: see OutsideValidRange. It is not a gain in speed, and is off
   // because CF says that such values are missing. Turn it on if a file's range is wrong
   // (journal/what-is-missing.md).
@@ -117,6 +122,9 @@ struct ModelAxes {
   // With 2-D coordinates, the values of `x` and `y` above only count the columns and rows.
   std::optional<CurvilinearGrid> curvilinear;
   std::vector<double> middle_row{};  // its x and then its y, which tell one such grid from another
+  // As the files have them, before anything is left out. An axis that they lack has no name.
+  std::vector<std::string> input_dimensions{};
+  Coords input_shape{};
 
   Coords shape() const;
   bool periodic() const { return curvilinear ? curvilinear->periodic() : x_is_closed; }  // in x

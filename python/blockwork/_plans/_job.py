@@ -71,6 +71,7 @@ class Job(StatisticsSteps, OutputSteps, AlgorithmSteps, SlidingSteps):
         self._sources: list[Any] = []  # the variables that the library's steps read themselves
         self._field_paths: set[str] = set()
         self._meanwhile: Callable[[], Any] | None = None  # runs on a thread while the workers do
+        self._useful_processes: int | None = None  # set if it is a call of the library
         self._open_scopes: list[tuple[str, int]] = []  # the loops and conditions, with their counts or periods
         self._unused_scopes = 0
         self._compares_dimensions = False
@@ -464,6 +465,10 @@ class Job(StatisticsSteps, OutputSteps, AlgorithmSteps, SlidingSteps):
         for table in self._history.arguments_of_type(Table):
             table._rows_from_pool = None
         _node.claim()
+        run_options.finish_may_change_outputs = finish is not None
+        return self._run_here(run_options, finish)
+
+    def _run_here(self, run_options: Any, finish: Callable[[Result], None] | None) -> Result:
         inputs = list({id(one): one for one in [*self._inputs, *self._sources]}.values())
         named = self._variables.values()
         reachable = self._variables.reachable()
@@ -535,7 +540,8 @@ class Job(StatisticsSteps, OutputSteps, AlgorithmSteps, SlidingSteps):
                 finish: Callable[[Result], None] | None) -> Result:
         results = []
         of_result = repr((identity, times))  # the engine does not compare this job's input for a later one
-        run_options.finish_may_change_outputs = finish is not None
+        if self._useful_processes is not None:
+            run_options.is_library_call, run_options.useful_processes = True, self._useful_processes
 
         def result_from(raw: Any) -> Result:
             return Result(self.grid, raw, of_result, loose.fingerprint if loose else b"")
