@@ -82,6 +82,7 @@ The tables below list every page. [docs/performance.md](../docs/performance.md) 
 | [serialization](serialization.md) | We have our own serializer, so that equal values give equal bytes and large ones are not copied. |
 | [memory](memory.md) | Processes measure what they use, and spill the blocks that will run last. The census keeps its windows, since ghosts cannot be spilled. |
 | [lasting-copy](lasting-copy.md) | Commits are copied to a place that outlasts the machines, so any fleet can go on. |
+| [spot-run](spot-run.md) | A small copy of the 32-year run, and why a leaving machine donates its computed windows. |
 
 ## Rounds and merges
 | page | decision |
