@@ -477,6 +477,7 @@ class Translator:
         position = [0] * (len(next(iter(layer))) - 1)
         while (key := (name, *position)) in layer:
             source, = keys_in_tasks(self._graph, [layer[key]])
+            require(source[0] in self._graph.dependencies[name])  # and no earlier step within this layer
             probe, = get({source: _Probe(source), key: layer[key]}, [key])
             require(isinstance(probe, _Probe))
             yield probe
@@ -513,6 +514,8 @@ class Translator:
         from dask.optimization import cull
 
         layer, (below,) = self._graph.layers[name], self._graph.dependencies[name]
+        # The layer of `a[[2, 0], ::-1]` also slices other axes, which positions along this one would not show.
+        require(all((key[0] if isinstance(key, tuple) else key).startswith((name, "shuffle-")) for key in layer))
         axis, = {axis for key in layer if str(key).startswith("shuffle-taker-")
                  for axis, item in enumerate(layer[key].value[1]) if not isinstance(item, slice) or item != slice(None)}
 

@@ -94,8 +94,13 @@ def _length_along(view: View | Picked, dim: str) -> int | None:
     return view.shape[axes.index(dims.index(dim))] if dim in dims and dims.index(dim) in axes else None
 
 
-def _paths_at_odds(view: View | Picked, ours: Any, dim: str, theirs: Mapping[str, np.ndarray]) -> Iterator[str]:
-    """The files that do not have our values at the very positions that the view takes from them."""
+def _paths_at_odds(view: View | Picked, ours: Any, dim: str, theirs: Mapping[str, np.ndarray],
+                   may_pad: bool = False) -> Iterator[str]:
+    """The files that do not have our values at the very positions that the view takes from them.
+
+    To pad an array of Dask, xarray repeats the position before each new label, or else the first, and then masks those
+    cells. So with `may_pad`, a repeat does not count, and the first position may have our value in any of its places.
+    """
     values, is_exact = ours.values.ravel(), _holds_dates(ours)
     for path, dims, lower, upper, origin, axes in _segments_of(view):
         if path not in theirs or dim not in dims:
@@ -108,6 +113,11 @@ def _paths_at_odds(view: View | Picked, ours: Any, dim: str, theirs: Mapping[str
                 yield path
                 continue
             is_here = (lower[axis] <= along) & (along < upper[axis])
+            if may_pad:
+                starts = np.flatnonzero(np.diff(along, prepend=-1, append=-1))  # of the runs of one position
+                own = _keys(theirs[path][indexes[0] + along[0] - lower[axis]:][:1]) if is_here[0] else []
+                starts[0] = next((i for i, key in enumerate(_keys(values[:starts[1]])) if key in own), 0)
+                is_here &= np.isin(np.arange(len(along)), starts)
             here, indexes = values[is_here], indexes + along[is_here] - lower[axis]
         if (indexes >= len(theirs[path])).any() or not _is_equal(here, theirs[path][indexes], is_exact):
             yield path
@@ -144,7 +154,7 @@ def _unsliced(axes: list[_Axis], held: set[_Axis], slices: Iterable[tuple[list[V
         agreeing = [view for view in views if _paths_in(view) & theirs.keys()
                     and not any(_paths_at_odds(view, ours, dim, theirs))]
         others = [view for view in views if view not in agreeing]
-        refuted.update(*(_paths_at_odds(view, ours, dim, theirs) for view in others
+        refuted.update(*(_paths_at_odds(view, ours, dim, theirs, may_pad=True) for view in others
                          if _length_along(view, dim) == ours.size))
         if agreeing and not proved.issuperset(axes):  # the files that this slice leaves out do not matter
             paths = set().union(*map(_paths_in, others)).difference(*map(_paths_in, agreeing))
