@@ -62,7 +62,7 @@ RANDOM_CASES = {
                        dict(whole="time")),
     "resized": (lambda a: a.isel(time=slice(None, None, 3)), dict(whole="time")),
     "halo": (lambda a: a.astype("f8").shift(time=2) - a.astype("f8").shift(time=-1), dict(depth={"time": 2})),
-    "largest": (lambda a: a.max(a.dims[::2]), dict(combine="max")),
+    "largest": (lambda a: a.max(a.dims[::2]), dict(combine="nanmax")),
     "counts": (lambda a: xr.Dataset({"all": a.count(), "each": a.count("time"), "own": a.isnull()}),
                dict(combine="sum")),
 }
@@ -232,7 +232,8 @@ def with_clouds(data):
 @pytest.mark.parametrize("dims", ["time", ["time", "lon"]])
 def test_means_count_the_cells_that_have_a_value(dims, arguments):
     sst = ocean().sst
-    check(lambda data: data.mean(dims), xr.Dataset({"seen": with_clouds(sst), "all": sst}), combine="mean", **arguments)
+    check(lambda data: data.mean(dims), xr.Dataset({"seen": with_clouds(sst), "all": sst}), combine="nanmean",
+          **arguments)
 
 
 def test_means_of_a_product_and_of_spectra():
@@ -241,7 +242,7 @@ def test_means_of_a_product_and_of_spectra():
         return (abs(waves) ** 2).mean("time")
 
     sst = ocean().sst
-    check(lambda a, b: (a * b).mean("time"), sst, with_clouds(sst), combine="mean", blocks=BLOCKS)
+    check(lambda a, b: (a * b).mean("time"), sst, with_clouds(sst), combine="nanmean", blocks=BLOCKS)
     check(power, sst.where(sst.lat > 0), whole="lon", combine="mean", blocks={"time": 5, "lat": 2})
 
 
@@ -395,3 +396,30 @@ def test_a_mask_without_time_is_not_counted_once_for_each_block():
     data = ocean()[["sst"]].assign(mask=(ocean().lat == 10) & (ocean().lon == 0))
     with pytest.raises(bw.BadInput, match="parts along time"):
         bw.apply(lambda block: block.sum(), data, combine="sum", blocks=BLOCKS, processes=2)
+
+
+@pytest.mark.parametrize("how", ["sum", "mean", "min", "max"])
+@pytest.mark.parametrize("days, count", [([1, 7], 5), ([0], 43)])
+def test_a_nan_that_meets_a_value_is_skipped_only_on_the_analysts_word(how, days, count):
+    def reduced(a, **keywords):
+        return getattr(a, how)("time", **keywords).expand_dims(own=[1])
+
+    sst, arguments = ocean().sst, dict(blocks={"time": count}, processes=2)
+    check(lambda a: reduced(a, skipna=False), sst, combine=how, **arguments)  # land is NaN in every block
+    sst[days, -1, -1] = np.nan
+    with pytest.raises(bw.BadInput, match=f'combine="nan{how}"'):
+        bw.apply(reduced, sst, kwargs={"skipna": False}, combine=how, **arguments)
+    check(reduced, sst, combine=f"nan{how}", **arguments)
+
+
+@pytest.mark.parametrize("grouped", [lambda a, b: a.groupby_bins(b, [0, 8, 15, 23, 40, 50]),
+                                     lambda a, b: a.groupby("time.year")])
+def test_a_group_that_a_gap_has_spoilt_is_not_taken_for_an_empty_one(grouped):
+    def total(a, b):
+        return grouped(a, b).sum(skipna=False)
+
+    sst, classes = ocean().sst, ocean().sst.rename("classes")
+    check(total, sst, classes, combine="sum", blocks=BLOCKS)
+    sst[[0, 7], -1, -1] = np.nan
+    with pytest.raises(bw.BadInput, match='combine="nansum"'):
+        bw.apply(total, sst, classes, combine="sum", blocks={"time": 43}, processes=2)

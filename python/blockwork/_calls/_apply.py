@@ -36,8 +36,9 @@ def apply(func: Callable[..., Any], *fields: Any, whole: Any = (), depth: int | 
             all that are not whole. That halo is cut off the result. It ends at the edge of the grid, as the field does.
         periodic: the dimensions along which halos wrap around. An evenly spaced coordinate goes on past its ends.
         combine: merges the results of blocks, in order, along the dimensions that they lack. It is "sum", "min", "max"
-            or "mean", which skip NaN; or an associative function of two such results. For "mean", a block counts as
-            much as it has cells in which all fields have a value.
+            or "mean"; or an associative function of two such results. A NaN that meets another block's value is
+            refused, unless it is that of an empty bin. "nansum", "nanmin", "nanmax" and "nanmean" skip it. In a mean,
+            a block counts as much as it has cells in which all fields have a value.
         output: a .zarr or .nc path. Without one, the result must fit in the script's memory.
         chunks: exact lengths of the output's chunks along some dimensions, with -1 for all of one.
         blocks: how many along some dimensions, at most; the others stay whole.
@@ -62,7 +63,8 @@ def apply(func: Callable[..., Any], *fields: Any, whole: Any = (), depth: int | 
     check_takes("apply", func, len(fields), "a block", kwargs or {})
     check_tolerance(tolerance)
     if not (combine is None or callable(combine) or (isinstance(combine, str) and combine in COMBINATIONS)):
-        raise BadInput(f'`combine` must be "sum", "min", "max", "mean" or a function of two results, not {combine!r}')
+        raise BadInput('`combine` must be "sum", "min", "max", "mean", one of those after "nan", or a function of two '
+                       f"results, not {combine!r}")
     operands = Operands(fields, [dim for named in (blocks, depth) if isinstance(named, Mapping) for dim in named])
     if output is not None:
         operands.fields.check_output(output)

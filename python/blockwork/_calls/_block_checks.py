@@ -87,28 +87,37 @@ class BlockChecks:
                     self._check_combine(self._held, box, long[place % len(long)], result)
                 elif place % _BLOCKS_PER_MERGE_CHECK == 0:
                     self._check_combine(self._held, box, long[place // _BLOCKS_PER_MERGE_CHECK % len(long)])
-                for dim in long if self._combination.how in ("sum", "min", "max") else ():
-                    if self._is_ambiguous(result, box, dim):
+                for dim in long if self._combination.how == "sum" else ():
+                    if self._may_count_twice(result, dim):
                         self._check_combine(self._held, box, dim, result)
+            if self._combined:
+                self._check_empty_bins(result, box)
             return result
         finally:
             self._held = Cutout({}, {})
 
-    def _is_ambiguous(self, result: Returned, box: Box, dim: Hashable) -> bool:
-        """The merge skips a NaN, but `xr.dot` makes one of a single gap, and all of the block's terms would be lost.
-        And the sum of a Dataset has a variable that never had `dim`, which would count once for each block."""
-        sources, data = self._operands.sources, result.data()
-        if self._combination.how == "sum" and any(
-                name in data and name != LONE and dim not in one.dims + data[name].dims
-                for (_, name), one in sources.items()):
-            return True
-        # Along a dimension of the function's own, NaN is the usual result for an empty group.
-        has_nan = any(one.dtype.kind in "fc" and set(one.dims) <= self._operands.sizes.keys() - {dim}
-                      and np.isnan(one.values).any() for one in data.values())
-        return has_nan and any(
-            np.diff(np.isnan(self._held.arrays[key][slices_in(self._held.box, box, one.dims)]),
-                    axis=one.dims.index(dim)).any()
-            for key, one in sources.items() if one.dtype.kind == "f" and dim in one.dims)
+    def _may_count_twice(self, result: Returned, dim: Hashable) -> bool:
+        """The sum of a Dataset has a variable that never had `dim`, which would count once for each block."""
+        data = result.data()
+        return any(name in data and name != LONE and dim not in one.dims + data[name].dims
+                   for (_, name), one in self._operands.sources.items())
+
+    def _check_empty_bins(self, result: Returned, box: Box) -> None:
+        """An empty bin stays NaN if the block's gaps are filled with values that it has. A spoilt one does not."""
+        if not (names := [name for name in self._combination.binned if result.variables[name].isnull().any()]):
+            return
+        arrays = self._held.arrays
+        gaps = {key: gap for key, one in arrays.items() if one.dtype.kind in "fc" and (gap := np.isnan(one)).any()}
+        if not gaps or (self._spanning and all(key in gaps and gaps[key].all() for key in self._spanning)):
+            return
+        filled = {key: np.where(gap, np.nan_to_num(arrays[key].flat[gap.argmin()]), arrays[key])
+                  for key, gap in gaps.items()}
+        with warnings.catch_warnings(action="ignore"):
+            other = self._function(Cutout(self._held.box, arrays | filled), box).variables
+        for name in names:
+            own = result.variables[name]
+            if own.sizes != other[name].sizes or (own.isnull() & other[name].notnull()).any():
+                raise self._combination.ambiguous_nan(name)
 
     def _cutout_with(self, wide: Box) -> Cutout:
         is_held = all(along.start >= self._held.box[dim].start and along.stop <= self._held.box[dim].stop

@@ -43,14 +43,29 @@ def _mean(earlier: Returned, later: Returned) -> Returned:
 
 
 _OPERATIONS: dict[str, Callable] = {"sum": _sum, "min": np.fmin, "max": np.fmax}
-COMBINATIONS = [*_OPERATIONS, "mean"]
+COMBINATIONS = [prefix + how for prefix in ("", "nan") for how in (*_OPERATIONS, "mean")]
+_KEEPING_NAN = {"sum": "combine=operator.add", "min": "combine=np.minimum", "max": "combine=np.maximum",
+                "mean": "combine=operator.add for a sum and a count"}
 
 
 class Combination:
     """`how` is the argument `combine`. Without one, the blocks must agree on whatever lacks their dimension."""
 
     def __init__(self, layout: ResultLayout, operands: Operands, how: Any) -> None:
-        self._layout, self._operands, self.how = layout, operands, how
+        self._layout, self._operands = layout, operands
+        self.how = how.removeprefix("nan") if isinstance(how, str) else how
+        self._doubts_nan = isinstance(how, str) and how == self.how
+        variables = layout.trial.variables
+        bins = {name for name, one in variables.items()
+                if one.dims == (name,) and one.to_index().inferred_type == "interval"} if self._doubts_nan else set()
+        # xarray fills an empty bin with NaN. So in these it is skipped, and each block shows that no gap has made it.
+        self.binned = [name for names in layout.merged.values() for name in names
+                       if self.is_combined(name) and bins.intersection(variables[name].dims)]
+
+    def ambiguous_nan(self, name: Hashable) -> BadInput:
+        return BadInput(f"{called(name)} has a NaN in one block, which may mean that the block has no values there, or "
+                        f'that a gap has spoilt them. To skip it, give combine="nan{self.how}". To keep it, as xr.dot '
+                        f"and skipna=False do, give {_KEEPING_NAN[self.how]}")
 
     def weighted(self, returned: Returned, cutout: Cutout, box: Box) -> Returned:
         """Notes what a block's result counts for in a mean. Raises BadInput if a NaN in it may not mean absent."""
@@ -90,6 +105,19 @@ class Combination:
 
     def is_combined(self, name: Hashable) -> bool:
         return self.how is not None and name not in self._layout.trial.coords
+
+    def merge_blocks(self, dim: Hashable, earlier: Returned | None, later: Returned | None) -> Returned | None:
+        """As `merge`, but raises BadInput if the answer depends on whether a NaN is skipped, and no word says so."""
+        if self._doubts_nan and earlier and later:
+            names = [name for name in earlier.variables if self.is_combined(name) and name not in self.binned]
+            gaps = [dataclasses.replace(part, variables=part.variables | {
+                name: part.variables[name].isnull() for name in names}) for part in (earlier, later)]
+            if names := [name for name in names if any(part.variables[name].values.any() for part in gaps)]:
+                ours, theirs = self.aligned(gaps)  # a label that one of them lacks is neither true nor false
+                for name in names:
+                    if (ours.variables[name].values.astype("f4") + theirs.variables[name].values == 1).any():
+                        raise self.ambiguous_nan(name)
+        return self.merge(dim, earlier, later)
 
     def merge(self, dim: Hashable, earlier: Returned | None, later: Returned | None) -> Returned | None:
         """None stands for a block without cells."""

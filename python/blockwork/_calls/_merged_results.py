@@ -99,7 +99,7 @@ class MergedResults:
             state.merging[lacking] = part
             return state
 
-        self._call.merge_to_first(dim, value_of, functools.partial(self._combination.merge, dim), receive)
+        self._call.merge_to_first(dim, value_of, functools.partial(self._combination.merge_blocks, dim), receive)
 
     def _with_earlier(self, state: _State, block: Block, lacking: Dims, part: Returned | None) -> Returned | None:
         """None until the last window, if the windows go along a dimension that is merged."""
@@ -108,7 +108,7 @@ class MergedResults:
         is_last, earlier = block.window == self._call.job.grid.window_count - 1, state.earlier.setdefault(lacking, [])
         count = (block.window or 0) + 1
         while earlier and (is_last or count % 2 == 0):
-            part, count = self._combination.merge(self._call.windows, earlier.pop(), part), count // 2
+            part, count = self._combination.merge_blocks(self._call.windows, earlier.pop(), part), count // 2
         if is_last:
             return part
         earlier.append(part)
