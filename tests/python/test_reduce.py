@@ -311,3 +311,31 @@ def test_numbers_whose_units_are_a_time_stay_numbers_in_a_dataset(tmp_path, outp
 
 def test_opposite_infinities_in_two_blocks_sum_to_nan():
     assert np.isnan(bw.reduce(xr.DataArray([np.inf, -np.inf], dims="x"), "sum", blocks={"x": 2}, processes=1))
+
+
+def record_without_february():
+    days = xr.date_range("2001", periods=70)[np.r_[:5, 65:70]]
+    return xr.Dataset({"sst": (("time", "y", "x"), np.arange(120.).reshape(10, 3, 4)), "crs": 4326,
+                       "floor": (("y", "x"), np.arange(12).reshape(3, 4)), "width": ("y", [1., 2, 4])},
+                      {"time": days, "y": [0, 1, 5], "basin": (("y", "x"), np.arange(12).reshape(3, 4) // 5)})
+
+
+@pytest.mark.parametrize("how, output", [("mean", None), ("count", None), ("max", "out.nc"), ("count", "out.zarr")])
+@pytest.mark.parametrize("dim, bins", [(None, None), (["time", "x"], None), (..., [-1, 2, 3, 6])])
+def test_an_empty_group_is_nan_in_a_variable_without_its_dimension_too(tmp_path, how, output, dim, bins):
+    def by():
+        return {"time": xr.groupers.TimeResampler("MS")} | ({"y": xr.groupers.BinGrouper(bins)} if bins else {})
+
+    data = record_without_february().assign(height=("x", [1, 2, 3, 4]))
+    with xr.set_options(use_flox=False):
+        expected = getattr(data.groupby(by()), how)(dim)
+    result = bw.reduce(data, how, dim, by=by(), output=output and tmp_path / output, blocks={"y": 2}, processes=1)
+    for name, one in expected.items():
+        assert one.isnull().any()
+        xr.testing.assert_allclose(result[name].variable, one.variable)
+
+
+@pytest.mark.parametrize("by, remedy", [("time.month", "leave out `by`"), ("basin", r"drop_vars\('width'\)")])
+def test_a_variable_that_xarray_would_broadcast_along_kept_groups_is_refused(by, remedy):
+    with pytest.raises(bw.BadInput, match=remedy):
+        bw.reduce(record_without_february(), "mean", "x", by=by)

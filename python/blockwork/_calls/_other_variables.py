@@ -45,4 +45,7 @@ def reduce_in_script(dataset: "xarray.Dataset", name: Hashable, request: Request
     if groups is None or is_grouped:
         return result
     sizes = dict(result.sizes) | groups.result_sizes
-    return result.set_dims({dim: sizes[dim] for dim in request.dims_of_result(variable.dims, True)}).copy()
+    result = result.set_dims({dim: sizes[dim] for dim in request.dims_of_result(variable.dims, True)})
+    if (has_cells := request.groups_with_cells()) is None:
+        return result.copy()
+    return xarray.Variable(result.dims, result.where(has_cells).data, result.attrs)

@@ -54,10 +54,23 @@ class ReduceCall:
             for one in (fields[name] for name in named) if set(request.sizes_with(one.sizes)) & set(request.reduced)}
         if not self._variables:
             raise BadInput(f"no variable of real numbers has any of the dimensions {request.reduced}")
+        if self._dataset is not None and request.kept_by_groups:
+            self._refuse_variables_beside_groups()
         self._plan_reductions()
         self._by_script = {
             name: result for name in getattr(self._dataset, "data_vars", ()) if str(name) not in self._variables
             and (result := reduce_in_script(self._dataset, name, request, by)) is not None}
+
+    def _refuse_variables_beside_groups(self) -> None:
+        """If a dimension of the groups is kept, xarray's broadcasting of these depends on its route and on flox."""
+        kept, groups = self._request.kept_by_groups, self._request.groups
+        for name, one in self._dataset.data_vars.variables.items():
+            if groups is None and (lacking := [dim for dim in kept if dim not in one.dims]):
+                raise BadInput(f"`dim` does not name {lacking[0]}, so `by` would only repeat the variable {name} along "
+                               "it: leave out `by`")
+            if groups and str(name) in self._variables and not (set(groups.sizes) - set(kept)) & set(one.dims):
+                raise BadInput(f"the groups vary along {kept[0]}, which is kept, and the variable {name} has none of "
+                               f"their other dimensions: leave it out with .drop_vars({name!r})")
 
     def _plan_reductions(self) -> None:
         """The largest variable comes first, and gives the job its grid."""

@@ -27,6 +27,7 @@ class Reduction:
                  is_in_dataset: bool = False) -> None:
         self._request, self.folding, groups = request, folding, request.groups
         self.groups = groups if groups and set(groups.sizes) <= set(folding.dims) else None
+        self._has_cells = request.groups_with_cells() if groups and not self.groups else None
         self._varies_along_kept = self.groups is not None and not set(self.groups.sizes) <= set(request.reduced)
         reduced = [i for i, axis in enumerate(folding.axes) if axis and axis[0] in request.reduced]
         self._group_axis = next((i for i in reduced if self.groups and set(folding.axes[i]) & set(self.groups.sizes)),
@@ -66,6 +67,8 @@ class Reduction:
 
     def type_of_result(self, dtype: np.dtype) -> np.dtype:
         """A group without cells has no extreme, so as in xarray it makes integers into floats."""
+        if self._has_cells is not None and (self.only_counts or dtype.kind != "f"):
+            return np.dtype("f8")
         if self.only_counts and not self._counts_nan:
             return np.dtype("i8")
         if set(self._request.statistics) <= {"min", "max"} and (
@@ -91,9 +94,11 @@ class Reduction:
             np.moveaxis(values, 1 + axis, 0)[np.isin(range(lower[axis], upper[axis]), self.groups.empty)] = np.nan
         for box, place in self.result_folding.parts(lower, upper):
             own = self._request.listed | {dim: len(span) for dim, span in box.items()}
-            # A variable that lacks the dimensions of the groups has the same result in each.
+            # A variable that lacks the dimensions of the groups has the same result in each that has cells.
             lengths = own | {dim: 1 for dim in self.sizes if dim not in own}
             piece = values[:, *place].reshape(list(lengths.values())).transpose([*map(list(lengths).index, self.sizes)])
+            if self._has_cells is not None:
+                piece = np.where(self._has_cells.set_dims(list(self.sizes)).values, piece, np.nan)
             yield box, np.broadcast_to(piece, list((self.sizes | own).values()))
 
 

@@ -23,6 +23,7 @@ class Request:
         fractions: those of the quantiles.
         listed: the name and length of the dimension that holds several statistics or quantiles, if there is one.
         groups: None if there are none, or if they make no difference.
+        kept_by_groups: the dimensions along which `by` varies, and that are not reduced.
         coords: those of the result.
     """
 
@@ -39,6 +40,7 @@ class Request:
         groups = by if by is None or isinstance(by, Groups) else groups_of(by, sizes, coords, field)
         self.reduced = self._dims_to_reduce(dim, groups, sizes)
         self.groups = groups if groups and self._is_grouped_by(groups) else None
+        self.kept_by_groups = [dim for dim in groups.sizes if dim not in self.reduced] if groups else []
         self.coords = {name: getattr(coordinate, "variable", coordinate) for name, coordinate in coords.items()
                        if not set(coordinate.dims) & set(self.reduced)} | (self.groups.coords if self.groups else {})
         self.listed: dict[Hashable, int] = {}
@@ -113,6 +115,15 @@ class Request:
             return self.groups.sizes
         sizes = dict(own) | ({} if self.weights is None else dict(self.weights.sizes))
         return sizes | (self.groups.sizes if self.groups and set(self.groups.sizes) & set(sizes) else {})
+
+    def groups_with_cells(self) -> Any:
+        """A mask for a variable that lacks the groups' dimensions. None if that keeps its value in every group."""
+        import xarray
+
+        if (groups := self.groups) is None or self.kept_by_groups or not len(groups.empty):
+            return None
+        has_cells = ~np.isin(np.arange(groups.count), groups.empty)
+        return xarray.Variable(list(groups.coords), has_cells.reshape(list(groups.result_sizes.values())))
 
     def dims_of_result(self, dims: Iterable[Hashable], is_in_dataset: bool) -> list[Hashable]:
         """In the order of xarray. The groups take the place of their dimension if they have only one."""
