@@ -95,3 +95,18 @@ def test_in_a_bucket(s3, output):
     for part in record()[:7], record()[7:], record()[:7]:
         result = append(part, f"s3://bucket/{output}")
     xr.testing.assert_equal(result, record())
+
+
+@pytest.mark.parametrize("dtype, encoding", [("f8", {}), ("u8", {}), ("i4", {"_FillValue": -2**63})])
+def test_a_part_of_another_type_does_not_round_large_integers(tmp_path, dtype, encoding):
+    def append(part, name):
+        return bw.compute(part, tmp_path / name, append_dim="time", encoding=encoding, processes=1)
+
+    ids = xr.DataArray([2**60 + 1, 2, 3], {"time": range(3)}, name="id")
+    append(ids[:1], "large.nc")
+    with pytest.raises(bw.BadInput, match=r"astype\('int64'\)"):
+        append(ids[1:].astype(dtype), "large.nc")
+    append(ids[1:], "large.nc")
+    assert xr.load_dataset(tmp_path / "large.nc", mask_and_scale=False).id.values.tolist() == ids.values.tolist()
+    append(ids[1:2], "small.nc")
+    assert append(ids[2:].astype(dtype), "small.nc").values.tolist() == [2, 3]

@@ -96,9 +96,22 @@ def unpacked_exactly(earlier: Any, later: Any, path: Any) -> Any:
         elif not is_scaled and one.dtype != later[name].dtype == packing.get("dtype") in ("i8", "u8"):
             cells = as_dask(stored()[name])
         else:
+            if not is_scaled and packing.get("dtype") in ("i8", "u8") and np.result_type(
+                    one.dtype, later[name].dtype).kind in "fc":
+                _refuse_large_integers(stored()[name], name, path)
             continue
         earlier = earlier.assign({name: (one.dims, cells.data, one.attrs, packing)})
     return earlier
+
+
+def _refuse_large_integers(stored: Any, name: Hashable, path: Any) -> None:
+    """They are about to pass through float64."""
+    cells = as_dask(stored)
+    is_large = ((cells > 2**53) | (cells < -2**53)) & (cells != stored.attrs.get("_FillValue", 0))
+    with concurrent.futures.ThreadPoolExecutor() as pool:
+        if is_large.any().compute(scheduler="threads", pool=pool):
+            raise BadInput(f"cannot append to {os.fspath(path)}: its {name} has integers that a part of another type "
+                           f"would round; convert the new one with .astype({stored.dtype.name!r})")
 
 
 def _refuse_other_layout(earlier: Any, later: Any, dim: Hashable, path: str) -> None:
