@@ -39,7 +39,35 @@ The tests are in tests/python/test_compute_append.py, and the last two in test_a
 ## Left open
 - `blockwork resume` refuses a script in which a job follows a finished append, and so does a node that starts after one. The skipped append shifts the numbers of the jobs. Running the script again works, and the guide now says that.
 - Times with a time zone raise an error of Python's in a second append, and leave the record.
-- In `reduce`, a Dataset's variable that lacks the groups' dimension keeps its value in an empty group, where xarray has NaN. It may also differ from xarray's in which dimensions it is broadcast along.
 - Two groupers are refused if one is lazy and has no `labels`, as they are by xarray.
 - A file that the script has just written is refused if its time coordinate is then replaced by an equal one.
-- A NaN that one gap has made is still skipped unnoticed if the result has a dimension of the function's own, or if both parts of the block have such a gap.
+
+## A second check
+By another model, which wrote none of this code either, from 62d58c67.
+
+| how it showed | cause and fix | test |
+| --- | --- | --- |
+| With status 0, `u[[2, 0], ::-1]` of Dask gave cells that were not reversed. | Dask puts the slice and the pick into one layer, and the translator ran that only on the positions along the picked axis. A layer with any other task is now left to Dask. So is a slice whose source lies within its own layer, as when the list is all of an axis. | test_picks.py |
+| A padded array, as `open_mfdataset` makes of a variable that one file lacks, was refused as "replaced". | Its cells were right. But xarray pads by repeating a neighbor and masking it, and the repeats were compared with the new dates. They no longer count. The first guess, that it repeats the last position, passed only for padding at the end. | test_picks.py |
+| With status 0, `combine` dropped the terms of a block whose result was NaN. | See below. | test_apply.py |
+| With status 0, a variable without the groups' dimension kept its value in an empty group. | It is NaN now, as in xarray without flox. With flox, xarray keeps the value, even as a count. | test_reduce.py |
+| Such a variable had other dimensions or gaps than xarray's, if a dimension of the groups was kept. | That is refused, with its remedy. | test_reduce.py |
+| With status 0, an append of another type rounded the record's integers beyond 2^53. | They were joined as float64. That is refused if the record has such a value. | test_compute_append.py |
+
+### What a block's NaN means
+On a block of nothing but gaps, `sum(min_count=1)` and `sum(skipna=False)` both give NaN, and the whole needs two answers. No check of that block can tell which.
+
+| option | outcome |
+| --- | --- |
+| Skip it, and split the block in two as a guard | This was the earlier design. It missed a gap in each part, a block of one step, and a dimension of the function's own. |
+| Always keep it | A maximum under clouds, and a sum in bins that one block lacks, would be NaN with status 0. |
+| Refuse where a NaN meets a value, unless `combine` is `"nansum"` or the like | Chosen. Every merge looks at every value. Land, and labels that a block lacks, need no word. |
+
+`groupby_bins` is the exception, since it fills empty bins with NaN, and a sum in classes of density must need no option. There a block with gaps is computed again with them filled, and is refused if a NaN goes away.
+That proves less. A NaN that the function itself puts into a bin, and a block of nothing but gaps, are still skipped under `skipna=False`. The guide makes those the analyst's word.
+
+### What held
+- 324 random chains of picks, slices, rolls and joins gave Dask's cells after the fix. 164 of them were translated.
+- Under an untested xarray, 12 selections and decodings had 12 digests, and a decoder of the script's own left the job open, with and without Dask.
+- Of 15 pairs of types, encodings and units of time in an append, in both formats, only those above changed an earlier value.
+- The removal of a call's folder, the shorter search for packages, and the strip of the depth's check were read, and showed no wrong answer. The strip does make that guard see less.
