@@ -70,4 +70,5 @@ That proves less. A NaN that the function itself puts into a bin, and a block of
 - 324 random chains of picks, slices, rolls and joins gave Dask's cells after the fix. 164 of them were translated.
 - Under an untested xarray, 12 selections and decodings had 12 digests, and a decoder of the script's own left the job open, with and without Dask.
 - Of 15 pairs of types, encodings and units of time in an append, in both formats, only those above changed an earlier value.
+- A script of four calls was killed before its last. Resumed, it was right, also without its output, and it was refused after a change to a setting or to its input.
 - The removal of a call's folder, the shorter search for packages, and the strip of the depth's check were read, and showed no wrong answer. The strip does make that guard see less.
