@@ -34,3 +34,19 @@ def after_reading(code, patch=setattr):
 
     patch(Lazy, "_supplier_from_files", lambda *_: None)
     patch(Lazy, "read", read)
+
+
+def away_while_read(path, patch=setattr):
+    """It is back before anything is compared, and Zarr takes an absent chunk for fill values."""
+    def read(self, lower, upper, plain=Lazy.read, script=os.getpid()):
+        if os.getpid() == script or self.name != "u":
+            return plain(self, lower, upper)
+        os.makedirs("has happened", exist_ok=True)
+        os.rename(path, "away")
+        try:
+            return plain(self, lower, upper)
+        finally:
+            os.rename("away", path)
+
+    patch(Lazy, "_supplier_from_files", lambda *_: None)
+    patch(Lazy, "read", read)

@@ -146,6 +146,31 @@ def test_a_remote_dataset_is_watched_while_the_census_reads_it(tmp_path, script,
     assert outcome in done.stderr.splitlines()[-1], done.stderr
 
 
+@pytest.mark.parametrize("is_remote, path, form", [
+    (False, "a.zarr", "sea"), (False, "a.zarr", "dask.optimize(sea)[0]"),
+    (False, "a.zarr", "xr.open_dataset('a.zarr', engine='zarr', chunks={}, inline_array=True)"),
+    (False, "a.zarr", "sea.roll(time=1).cumsum('time')"), (True, "a.zarr/u/c/3", "sea"),
+    (True, "a.zarr/u/c/3", "xr.open_zarr(sys.argv[1], storage_options={'headers': {'Authorization': 'x'}})")],
+    ids=["plain", "optimized", "inlined", "computed", "remote", "read by fsspec"])
+def test_a_store_that_is_away_only_while_it_is_read_is_not_taken_for_land(tmp_path, script, is_remote, path, form):
+    currents()
+    job = script(f"""
+        import sys, dask, xarray as xr, blockwork as bw, during_census
+
+        sea, options = xr.open_zarr(sys.argv[1]), dict(processes=1, blocks=(1, 1, 1, 1))
+        expected = bw.census(part := {form}.isel(time=slice(7)), **options)
+        during_census.away_while_read({path!r})
+        try:
+            print(len(expected) > 0 and expected.equals(bw.census(part, **options)))
+        except (bw.BadInput, bw.JobFailed) as refusal:
+            print("a.zarr" in str(refusal))
+        """)
+    with serving(tmp_path) as url:
+        done = subprocess.run([sys.executable, job, f"{url if is_remote else '.'}/a.zarr"], capture_output=True,
+                              text=True)
+    assert os.path.exists("has happened") and done.stdout == "True\n", done.stderr
+
+
 @pytest.mark.parametrize("is_remote, days_in_a_chunk, event, outcome", [
     (True, 1, "", "is the same|changed"), (True, 3, "", "is the same|changed"), (False, 3, "", "is the same|changed"),
     (True, 3, "u[7] += 1", "changed"), (False, 3, "u[7] += 1", "changed"),
