@@ -23,7 +23,7 @@ Outputs also had the pool's umask, so one that the client meant to be private co
 Its author's campaign had eight distinct jobs, no output, no Python, no client that failed, and no record. So it could miss a swapped answer, and could not see a late publication at all.
 [It](../../tests/soak/pool.py) now gives each call an answer of its own, and records every call, load and version of an output. Clients die, are interrupted and cancel each other.
 
-Seeds 7101 and 7102 made 560 calls through 110 faults of machines and cancellations, on four busy cores, and broke no promise. Each run rejected nine doctored records. None of the five bugs above would have shown in it; reading found them.
+Seeds 7101 to 7103 made 774 calls through 156 faults of machines and cancellations, on four busy cores, and broke no promise. Each run rejected nine doctored records. None of the five bugs above would have shown in it; reading found them.
 
 `test_a_stalled_machine_of_a_dropped_start_replaces_nothing[-end]` had failed once. That build lacked 62112dee, without which the guard looks in the wrong folder. With it, 21 of 21 runs under load passed.
 Five scripts of four jobs met 73 random faults (seeds from 883000), and kept every promise.
@@ -49,6 +49,10 @@ Five scripts of four jobs met 73 random faults (seeds from 883000), and kept eve
 ## A commit was given up after 9 s
 Of 30,000 seeds with notices, 49000029272 failed in `lineages.cpp`, which this check had not changed. A member reads no status while it gets replies. One that had joined late was handed the role, and took
 the status from its own start for the job's last. So it counted the 20 s of promise 57 from then. A job now counts as deserted only if no other node has changed its record. Those seeds pass, and so do 15,000 of other kinds.
+
+## A seed that still fails
+Of 12,000 more with notices, 49000111546 fails in `notices.cpp`. Neither the old excuses nor the new cover it, and we added none. All machines have notice, and the only window ends 2 s before the grace does.
+The job then makes its result, which takes longer, and does not commit that window first. That costs time, and no answer.
 
 ## A test that was wrong
 `test_holders_that_return_before_they_are_overtaken_bring_their_commit_back` failed once under load. It allowed more sends at each look at the status, and the lone machine finished the job within a second,
