@@ -29,8 +29,7 @@ class CatalogInMemory {
         std::ranges::transform(values, values.begin(), to_nine_digits);
       Values all{bytes, {}};
       if (options.labels.empty()) return all;
-      for (const std::int64_t value : values)
-        all.labels.try_emplace(value, options.labels.at(value));
+      for (const Value value : values) all.labels.try_emplace(value, options.labels.at(value));
       return all;
     });
     columns_.push_back({std::move(name), bw::data_type_of<Value>()});
