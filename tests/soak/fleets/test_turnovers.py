@@ -162,7 +162,9 @@ def test_a_publisher_stalls_between_its_outputs_and_wakes_after_another_fleet_ha
     old = stall(fleets)
     s3.faults(latency_ms=0)
     fleets.shim.slow_syncs(0)
-    outcomes = [node.outcome() for node in fleets.start(2).nodes]
+    for node in old + fleets.start(2).nodes:
+        node.may_go_back = True  # to the copy, which was made to lag
+    outcomes = [node.outcome() for node in fleets.nodes]
     wake(old)
     outcomes += [node.outcome() for node in old if node.wait() == 0]
     assert sum(load.check(outcome, fleets.home) for outcome in outcomes) == 1
