@@ -6,13 +6,15 @@
 // A FIELD of "-" leaves it out. One block in three gives ROWS rows in each window. With `dice`,
 // what a block writes differs each time that it runs, and the outcome has the sum of all that it
 // kept. `twice` and `never` are mistakes in writing the field. With `one-off`, the input is not
-// re-readable.
+// re-readable. While there is a file TABLE.slow, each block takes 50 ms for a window.
 
 #include <blockwork/blockwork.hpp>
 #include <blockwork/io/field.hpp>
 #include <blockwork/io/table.hpp>
+#include <filesystem>
 #include <numeric>
 #include <random>
+#include <thread>
 
 namespace {
 
@@ -95,7 +97,9 @@ int main(int argc, char** argv) try {
     job.exchange<int>(
         bw::Links::adjacent(job.decomposition(), bw::Neighbors::faces),
         [](Tile&, bw::Outbox<int>&) {}, [](Tile&, bw::Inbox<int>&) {});
-    job.each([rolls_dice = flaw == "dice"](Tile& tile) {
+    job.each([rolls_dice = flaw == "dice", slow = words[0] + ".slow"](Tile& tile) {
+      if (std::error_code ignored; std::filesystem::exists(slow, ignored))
+        std::this_thread::sleep_for(std::chrono::milliseconds(50));
       tile.roll = rolls_dice ? std::random_device()() % 1000 : 1;
       tile.sum_of_rolls += tile.roll;
     });

@@ -49,13 +49,14 @@ def test_holders_that_return_before_they_are_overtaken_bring_their_commit_back(c
     m0, *holders = cluster.build(load).on_nfs().start()
     cluster.wait_for(lambda status: (status["committed_round"] or 0) > 60, advance=True)
     stop(holders)
+    (slow := jobs.folder / "table.csv.slow").touch()  # one machine needs so few sends that they cannot pace it
     lost = wait_for_redo(cluster, holders)
-    cluster.allow(24)  # only once, since one machine needs so few sends that it would outrun its status
-    cluster.wait_for(lambda status: 2 < status["round"] < lost)
+    cluster.wait_for(lambda status: 2 < status["round"] < lost, advance=True)
     cluster.lineages_allowed = 2
     for machine in holders:
         machine.signal(signal.SIGCONT)
     assert cluster.wait_for(lambda status: status["lineage"] == 2)["committed_round"] >= lost
+    slow.unlink()
     assert len(givers_of(cluster)) == 1 and leftovers(jobs.folder) == []
 
 
