@@ -274,3 +274,4 @@ These pages record what reviewers found. They are not decisions.
 | [eddy-atlas](reviews/eddy-atlas.md) | A model's independent check of appends, selections, the fold and tracks. It found two losses of data. |
 | [calls-on-xarray](reviews/calls-on-xarray.md) | A model's independent check of `apply`, `compute` and the wider `reduce`. Most of its finds were in `append_dim`. |
 | [pools-and-changed-tests](reviews/pools-and-changed-tests.md) | A model's independent check of pools, which found five wrong answers, and its reading of the fault tests that changed with notices and lasting copies. |
+| [fleets](reviews/fleets.md) | A model's independent check of notices, lasting copies and redo under faults. No answer was wrong, but an outage could cost the lasting copy. |
