@@ -61,3 +61,13 @@ The checker rejected every doctored record, among them three new kinds: a copy t
 - With seed 49731002035 a notice costs a recovery. A team with two leaving machines works on a window of 10 s that outlasts their grace.
 - With seed 25038900552 a second replica of the output is not whole within the checker's limit. That seed fetches one blob at a time, and had fetched 718, each once.
 - These follow from reading alone. A lone new machine commits nothing. A job returns to its copy, but not to orphaned stores that come into sight later. A machine with notice does not hand over a commit that is set aside.
+
+## A last reading
+
+`test_holders_that_return_before_they_are_overtaken_bring_their_commit_back` failed twice, because the lone machine finished before the test had woken the holders. That is right of the machine.
+The test paced it by its sends, of which one machine needs almost none. It now paces its callbacks, with the same assertions. Another model found it as strict, and likewise the edits to the simulator's checkers.
+
+That model also read the fixes that only their authors had seen, and ran nothing. It found two narrow risks:
+
+- A pool compared a held file only by its size and time of modification. It now compares the time of change too, and the test keeps the old time.
+- A resume looks for an appended catalog only as it starts, and takes one that it cannot read for not appended. That is a known issue.

@@ -198,6 +198,7 @@ def write_and_open(kind, path, value):
 @pytest.mark.parametrize("moment", ["before the call", "while it is queued"])
 def test_an_array_that_holds_its_file_open_is_not_read_from_another_of_that_name(monkeypatch, kind, moment):
     def replace_and_run(*arguments, run=bw._engine.run_on_pool):
+        os.utime("new.nc", ns=(0, os.stat("held.nc").st_mtime_ns))  # as rsync may leave it
         os.replace("new.nc", "held.nc")
         return run(*arguments)
 

@@ -24,7 +24,7 @@ from .._reading._xarray import path_of
 def _version(path: str, is_written: bool = False) -> Any:
     """Some file systems give a file another inode on each host, but the time of one that is written says nothing."""
     about = os.stat(path)
-    return about.st_ino if is_written else (about.st_size, about.st_mtime_ns)
+    return about.st_ino if is_written else (about.st_size, about.st_mtime_ns, about.st_ctime_ns)
 
 
 def _replaced(path: str, remedy: str = "map it again") -> BadInput:
