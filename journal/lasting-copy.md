@@ -46,3 +46,37 @@ In the simulator, a job of 100 machines wrote at most 12 objects for each copy, 
 - **A new fleet idled for 10 s,** which is the wait for machines that come back one by one. It is now skipped once `--machines` strangers are there.
 - **Random runs did not catch two planted bugs** in nine minutes. One lets the store delete what is being uploaded, and now has a story. The other records a copy of a lineage that was given up. An independent check gave it a story too.
 - The independent check's script reads the last word of a commit's line in the log as its round. In a job that slides, that line now ends with machines' names, so we ran it with that parsing corrected.
+
+## The seven loads and the 3 TB afterwards
+We wanted to know whether [notices](notices.md), this copy, [redo](going-back.md) and [the atlas](eddy-atlas.md) had slowed a job that asks for none of them. So [the seven loads](after-the-watchers.md#seven-loads) ran beside the release, in turn, three times each.
+The host was a fresh virtual machine of 32 AMD EPYC cores, without AVX-512, that ran nothing else. Every census went through a silent death, and every answer was right. Times are in seconds.
+
+| load | 7dd1fa42 | 62d58c67 | times as fast, by the medians | medians of processor time |
+| --- | --- | --- | --- | --- |
+| synthetic | 37.77, 37.06, 37.71 | 22.29, 21.47, 25.42 | 1.69 | 9.73 and 6.29 ns a cell |
+| rows | 6.29, 5.91, 5.76 | 3.39, 3.38, 3.72 | 1.74 | 15.18 and 8.95 ns a cell |
+| deflated | 3.84, 3.05, 3.05 | 1.96, 1.88, 1.98 | 1.56 | 36.70 and 22.88 ns a cell |
+| zarr | 2.99, 2.76, 2.92 | 2.48, 2.37, 2.41 | 1.21 | 23.93 and 18.61 ns a cell |
+| commits | 16.07, 16.81, 16.46 | 12.33, 12.85, 14.65 | 1.28 | 80.2 and 59.9 s |
+| tiny | 5.71, 5.73, 5.53 | 5.70, 4.49, 5.58 | 1.02, within the noise | 82.6 and 83.0 s |
+| trivial | 0.11, 0.11, 0.11 | 0.09, 0.08, 0.10 | 1.22 | 0.4 and 0.2 s |
+
+These gains are about those [from before the four changes](sliding-census.md#beside-the-release). Rows still miss the 2.5 that was wanted.
+
+[The 3 TB](after-the-watchers.md#the-full-size) took **94.1, 80.3 and 86.4 s** at 62d58c67, with one recovery each time, and always had the digest `fdb36a60f52be31e`.
+That median is 12% above the one at 32112a3a, which took 91.4, 75.3 and 77.0 s on another host. No older commit ran the 3 TB here, so we cannot say whether the host or the code is the cause.
+The machine's processors waited for their host's for 37, 2 and 19 s in the series that held these runs, which is the order of the three times.
+
+An earlier comparison, on an idle host that was noisy, had a commit from before these changes and one from after them. They too took turns.
+
+| load | 98f2f911 | f2b90012 |
+| --- | --- | --- |
+| synthetic | 35.3, 34.0, 30.7 | 32.9, 31.0, 32.1 |
+| rows | 6.35, 5.89, 5.03 | 5.85, 5.35, 5.03 |
+| deflated | 3.44, 2.73, 2.59 | 3.13, 2.47, 2.29 |
+| zarr | 4.62, 3.40, 3.12 | 3.95, 3.11, 2.93 |
+| commits | 21.7, 17.0, 16.1 | 17.2, 17.1, 17.1 |
+| tiny | 11.5, 7.03, 6.71 | 9.17, 6.96, 6.61 |
+| trivial | 0.15, 0.09, 0.11 | 0.14, 0.10, 0.09 |
+
+It shows no cost beyond the noise. But the older commit's own runs differ by 15% or more, so a cost of a few percent would not show.

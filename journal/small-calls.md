@@ -6,7 +6,7 @@
 On 6 MB a call of the library took 0.4 to 1.0 s, where xarray and SciPy take 0.02 to 0.15. It also printed three or four lines, one of them about copies, and left a
 folder. The target was at most 50 ms more than the peer. **It is missed.** [small_calls.py](../bench/small_calls.py) is the benchmark.
 
-All figures are from four cores of a shared virtual machine whose load was 30 to 180, so they are high and uneven. They have not been repeated on an idle host.
+But for [the last section](#on-an-idle-host), all figures are from four cores of a shared virtual machine whose load was 30 to 180, so they are high and uneven.
 
 ## Where the time went
 This is a time mean of an array in memory, from `strace -f -tt` and cProfile. It took 209 ms, and 564 ms of processor time.
@@ -70,3 +70,37 @@ These were weighed, and not built.
 - Killing all processes at once first gained nothing, since finding them read all of `/proc`, at 7 ms a time on that host. The launcher adopts orphans, so it now walks only its own descendants.
 - We took `apply`'s time for xarray's overhead on many blocks. More of it was the check of the depth: a "thin" line of made-up values was whole along each axis that the blocks did
   not divide, so every worker ran the function on an array as large as the field.
+
+## On an idle host
+`bench/small_calls.py --repeats 5` ran three times at 62d58c67, on a fresh virtual machine of 32 AMD EPYC cores that ran nothing else. Each figure is one run's median, in milliseconds, and every answer agreed with the peer's.
+Our limit of 60 s cut each run off. So `top` of Zarr has one run, and `label`, `apply`, `compute` and `map_overlap` of Zarr have none.
+
+| call | input | Blockwork | its slowest single call | peer |
+| --- | --- | --- | --- | --- |
+| `mean` | memory | 87, 78, 94 | 107 | 15, 12, 17 |
+| `climatology` | memory | 89, 88, 105 | 111 | 35, 32, 41 |
+| `quantile` | memory | 130, 106, 125 | 140 | 18, 20, 18 |
+| `histogram` | memory | 111, 100, 105 | 125 | 17, 14, 17 |
+| `top` | memory | 106, 88, 104 | 118 | 10, 8, 9 |
+| `label` | memory | 103, 92, 107 | 112 | 79, 82, 110 |
+| `apply` | memory | 663, 430, 547 | 681 | 8, 6, 5 |
+| `compute` | memory | 197, 170, 185 | 218 | 100, 78, 95 |
+| `map_overlap` | memory | 748, 621, 659 | 856 | 127, 126, 130 |
+| `mean` | NetCDF | 197, 203, 193 | 217 | 23, 24, 20 |
+| `climatology` | NetCDF | 221, 238, 218 | 275 | 33, 50, 40 |
+| `quantile` | NetCDF | 234, 274, 229 | 311 | 34, 44, 29 |
+| `histogram` | NetCDF | 259, 285, 238 | 300 | 28, 26, 27 |
+| `top` | NetCDF | 272, 314, 245 | 325 | 23, 16, 22 |
+| `label` | NetCDF | 295, 308, 260 | 329 | 107, 106, 83 |
+| `apply` | NetCDF | 1154, 1101, 1078 | 1401 | 35, 39, 42 |
+| `compute` | NetCDF | 379, 349, 382 | 430 | 101, 110, 114 |
+| `map_overlap` | NetCDF | 1407, 1348, 1367 | 1665 | 129, 131, 142 |
+| `mean` | Zarr | 329, 343, 356 | 409 | 90, 88, 67 |
+| `climatology` | Zarr | 300, 336, 371 | 409 | 117, 120, 120 |
+| `quantile` | Zarr | 315, 376, 423 | 438 | 84, 91, 101 |
+| `histogram` | Zarr | 301, 294, 364 | 379 | 89, 97, 90 |
+| `top` | Zarr | 331 | 363 | 89 |
+
+- **Of the 23 cases, 22 miss the target in every run.** Only `label` in memory meets it. So the busy host was not the cause of the miss.
+- The other calls that run no function of the analyst's take about 55 to 110 ms more than the peer in memory, and 170 to 290 ms more on files, by the medians.
+- **`apply` and `map_overlap` are by far the worst:** about 0.5 s more in memory, and 1.1 to 1.2 s more on NetCDF. They get a worker for each core or block, and this host has 32 cores, so we suspect the forks. That was not profiled.
