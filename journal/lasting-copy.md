@@ -80,3 +80,11 @@ An earlier comparison, on an idle host that was noisy, had a commit from before 
 | trivial | 0.15, 0.09, 0.11 | 0.14, 0.10, 0.09 |
 
 It shows no cost beyond the noise. But the older commit's own runs differ by 15% or more, so a cost of a few percent would not show.
+
+To tell the host from the code, the 3 TB then ran alternately at two commits, on one more idle host. All six catalogs had the known digest. So it has not become slower, and the gain is within the noise.
+These runs discarded their progress, so they do not show that the machine froze.
+
+| commit | seconds | user seconds |
+| --- | --- | --- |
+| 98f2f911 | 93.6, 84.5, 83.0 | 2,468, 2,262, 2,230 |
+| 6ddebcf7 | 87.2, 81.8, 80.9 | 2,347, 2,192, 2,169 |
