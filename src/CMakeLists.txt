@@ -15,7 +15,7 @@ add_layer(storage blockwork_protocol blockwork_objects Threads::Threads external
           OpenSSL::Crypto)
 add_layer(transport blockwork_storage OpenSSL::SSL)
 add_layer(runtime blockwork_transport ${CMAKE_DL_LIBS})
-add_layer(job blockwork_runtime)
+add_layer(job blockwork_runtime rt)  # Before glibc 2.34, timers are in librt.
 add_layer(status blockwork_job)
 add_layer(launcher blockwork_status)
 add_layer(session blockwork_launcher)
