@@ -45,10 +45,10 @@ for version in 2, 3:
 def test_it_needs_only_the_c_and_cxx_runtimes_and_exports_no_library(tmp_path):
     (wheel,) = (ROOT / "dist").glob("blockwork-*-cp311-abi3-manylinux_2_28_x86_64.whl")
     zipfile.ZipFile(wheel).extractall(tmp_path)
-    engine, hooks = sorted(tmp_path.glob("blockwork/*.so"))
+    (engine,) = tmp_path.glob("blockwork/*.so")
     (command,) = tmp_path.glob("*.data/scripts/blockwork")
     check_search_paths([engine, command])
-    for file in engine, hooks, command:
+    for file in engine, command:
         needed = re.findall(r"NEEDED +(\S+)", subprocess.check_output(["objdump", "-p", file], text=True))
         assert needed and all(map(FROM_THE_SYSTEM.fullmatch, needed)), needed
     exported = subprocess.check_output(["nm", "--dynamic", "--defined-only", "--just-symbols", engine], text=True)
