@@ -1,12 +1,12 @@
-"""A small copy of the census of 32 years, from a throttled store, on spot machines with no disk that lasts.
+"""The census of 32 years or a small copy of it, from a throttled store, on spot machines with no disk that lasts.
 
 A quarter of the machines go on 30 s of notice, an eighth with the coordinator go on none, and then all go. Three
-quarters as many come a minute later. As in the real run, each worker has 23 daily files, and the store is the limit.
-The events of each run are left in the scratch folder, where the floor and the right catalog's digest are kept too.
+quarters as many come a minute later. Each worker has 23 daily files, and the store is the limit.
+The events of each run are left in the scratch folder. scale/README.md says how to run it on separate machines.
 """
 import argparse
+import contextlib
 import dataclasses
-import hashlib
 import json
 import os
 import re
@@ -15,104 +15,102 @@ import sys
 import tempfile
 import time
 from collections import Counter
-from collections.abc import Callable
+from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
 
 import pyarrow as pa
 import pyarrow.parquet as pq
-from pandas.util import hash_array
+from pyarrow.fs import S3FileSystem
 
 from harness import BLOCKWORK, ROOT, SCRATCH, Figures, expect, row, run_job
-from long_records import Trial
-from record_layouts import DEFLATED, Record, daily_files
-from throttled_store import LOOPBACK, Object, Store, serving
+from record_layouts import WRITTEN_DAYS
+from throttled_store import serving
 
 sys.path += [str(ROOT / "bench/scale"), str(ROOT / "tests/cluster")]
-from object_store import ObjectStore  # noqa: E402
-from spot_machine import BUCKET, Timetable  # noqa: E402
+from object_store import DIES_WITH_PARENT, KEY_ID, SECRET, ObjectStore  # noqa: E402
+from repeating_catalog import first_difference, row_groups  # noqa: E402
+from spot_plan import BUCKET, RECORD, Board, Plan, Timetable  # noqa: E402
+from spot_server import make_record  # noqa: E402
 
-DAYS_PER_WORKER = 23  # 11,688 files on 512 cores
-CATALOG = f"{BUCKET}/eddies.parquet"
+DAYS, WORKERS = 11_688, 512  # of the real run
+FLOOR_SHARE = 0.1  # of the days
 Events = list[dict[str, Any]]
 
 
 @dataclasses.dataclass
 class Size:
-    shape: tuple[int, int, int]
-    work_s: float
+    shape: list[int]
+    worker_mb_s: float  # of the store
     notice_s: float
     absence_s: float
-    worker_mb: int  # of memory, in proportion to a level
+    worker_mb: int  # of memory
 
 
-SIZES = dict(full=Size((28, 1023, 4320), 300, 30, 60, 1000), short=Size((7, 1023, 4320), 75, 9, 25, 1000))
+SIZES = dict(real=Size([50, 2041, 4320], 25_000 / WORKERS, 30, 60, 1500),
+             small=Size([28, 1023, 4320], 12, 30, 60, 1000), short=Size([7, 1023, 4320], 12, 9, 25, 1000))
 
 
-def census_of(record: Record) -> list[str]:
-    return ["census", f"s3://bucket/{record.name}", "--smooth", "8"]
+def make_plan(options: argparse.Namespace) -> Plan:
+    size, workers = SIZES[options.size], options.machines * options.processes
+    days = options.days or DAYS * workers // WORKERS
+    with tempfile.TemporaryDirectory(dir=SCRATCH) as folder:
+        subprocess.run([BLOCKWORK, "secret", secret := Path(folder, "secret")], check=True, capture_output=True)
+        return Plan(size.shape, days, max(round(days * FLOOR_SHARE / options.machines), WRITTEN_DAYS), options.servers,
+                    (options.mb_s or size.worker_mb_s * workers) * 1e6, options.machines, options.processes,
+                    size.worker_mb * options.processes, size.notice_s, secret.read_text())
 
 
-def digest_of(catalog: Path | pa.BufferReader) -> str:
-    """Of the values, since a catalog is a folder on a disk, and one object in a bucket."""
-    columns = pq.read_table(catalog).columns
-    return hashlib.sha256(b"".join(hash_array(column.to_numpy()).tobytes() for column in columns)).hexdigest()
+@contextlib.contextmanager
+def on_this_host(plan: Plan, name: str) -> Iterator[str]:
+    """Starts the store, the servers and the machines, and gives the store's address."""
+    with tempfile.TemporaryDirectory(dir=SCRATCH) as folder, ObjectStore(folder) as results:
+        results.request("PUT", BUCKET)
+        address = results.server.removeprefix("http://")
+        commands = [["spot_server.py", address, name, str(index)] for index in range(len(plan.servers))]
+        commands += [["spot_machine.py", BLOCKWORK, folder, address, name, f"127.0.0.{2 + index}", str(index)]
+                     for index in range(plan.machines + plan.new_machines)]
+        for script, *words in commands:
+            subprocess.Popen([*DIES_WITH_PARENT, sys.executable, ROOT / "bench/scale" / script, *words])
+        yield address
 
 
-def measure_floor(record: Record, rate: float) -> dict[str, float]:
-    with serving(record.objects, rate) as store:
-        trial = Trial(record, store)
-        return dict(seconds=trial.floor(), bytes=trial.counts["floor"]["bytes"])
+def bytes_by_second(reports: list[dict[str, Any]]) -> Counter[int]:
+    return sum((Counter(dict(report["seconds"])) for report in reports), Counter())
 
 
-def undisturbed_digest(record: Record) -> str:
-    with serving(record.objects, float("inf")) as store, tempfile.TemporaryDirectory(dir=SCRATCH) as folder:
-        Trial(record, store)
-        run_job([*census_of(record), "--memory", "4G", "-o", catalog := Path(folder, "eddies.parquet")])
-        return digest_of(catalog)
-
-
-def kept(name: str, make: Callable[[], Any]) -> Any:
-    if not (path := SCRATCH / f"years-{name}.json").exists():
-        path.write_text(json.dumps(make()))
-    return json.loads(path.read_text())
-
-
-def make_timetable(options: argparse.Namespace, record: Record, folder: Path) -> Timetable:
-    size = SIZES[options.size]
-    subprocess.run([BLOCKWORK, "secret", folder / "secret"], check=True, capture_output=True)
-    census = [*census_of(record), f"--memory={size.worker_mb * options.processes}M", "-o", CATALOG, "--json",
-              f"--grace={size.notice_s * 2 / 3}"]
-    start = time.time() + 5
-    notice, burst, all_go = (start + size.work_s * quarters / 4 for quarters in (1, 2, 3))
-    return Timetable(options.machines, options.processes, census, (folder / "secret").read_text(), start, notice,
-                     notice + size.notice_s, burst, all_go, all_go + size.absence_s, start + 4 * size.work_s)
-
-
-def run_fleets(table: Timetable, store: Store, results: ObjectStore, is_local: bool) -> Events:
-    count = table.machines + table.new_machines
-    results.put(f"{BUCKET}/timetable", json.dumps(dataclasses.asdict(table)).encode())
-    command = [sys.executable, str(ROOT / "bench/scale/spot_machine.py"), BLOCKWORK, str(results.folder),
-               store.endpoint.removeprefix("http://")]
-    if is_local:
-        machines = [subprocess.Popen([*command, f"127.0.0.{2 + index}", str(index)]) for index in range(count)]
-        expect(not any([machine.wait() for machine in machines]), "a machine could not follow the timetable")
-    while len(names := results.list(f"{BUCKET}/events/")) < count:
-        expect(time.time() < table.limit + 60, f"only {len(names)} of {count} machines have reported")
-        time.sleep(1)
-    return sorted((event for name in names for event in json.loads(results.get(name))), key=lambda one: one["time"])
+def measure_floor(board: Board, plan: Plan) -> tuple[float, float]:
+    """The seconds and the bytes for all days, at the rate of the whole seconds in which every machine was at work."""
+    files = board.gather("serving", len(plan.servers))
+    expect(all(one == files[0] for one in files), "the servers have made different files")
+    board.put("all-serving", True)
+    board.gather("ready", plan.machines)
+    board.put("floor-begins", begin := int(time.time()) + 3)
+    shares = board.gather("floor", plan.machines)
+    board.put("floor-ended", True)
+    sent = bytes_by_second(board.gather("sent-to-floor", len(plan.servers)))
+    took, sample = sorted(share["seconds"] for share in shares), sum(share["bytes"] for share in shares)
+    steady = range(begin + 1, begin + int(took[0]))
+    rate, size = sum(sent[second] for second in steady) / len(steady), sample * plan.days / plan.floor_days / len(took)
+    row("the floor's sample", f"{sample / 1e9:.1f} GB at {rate / 1e6:.0f} MB/s, where the store allows "
+        f"{plan.rate / 1e6:.0f}; a machine took {took[0]:.1f} to {took[-1]:.1f} s")
+    return size / rate, size
 
 
 class Report:
-    def __init__(self, table: Timetable, record: Record, sent: list[tuple[float, Object, int]], events: Events) -> None:
-        self.table, self.events = table, events
-        self.day_bytes = min(one.size for one in record.objects.values())
-        days = {one: day for day, one in enumerate(record.objects.values())}
-        self.slices: list[tuple[float, int, int, int]] = []  # the time, the day, the bytes, and those beyond its size
-        totals: Counter[Object] = Counter()
-        for when, one, size in sent:
-            totals[one] += size
-            self.slices.append((when, days[one], size, min(size, max(totals[one] - one.size, 0))))
+    def __init__(self, board: Board, plan: Plan, table: Timetable, day_bytes: list[int]) -> None:
+        """Waits for the run to end."""
+        logs = board.gather("events", plan.machines + plan.new_machines, table.limit + 60)
+        board.put("ended", True)
+        sent = board.gather("sent", len(plan.servers), time.time() + 60)
+        self.plan, self.table, self.day_bytes, self.rates = plan, table, min(day_bytes), bytes_by_second(sent)
+        self.events = sorted((event for log in logs for event in log), key=lambda one: one["time"])
+        self.counts = sum((Counter(one["counts"]) for one in sent), Counter[str]())
+        self.slices: list[tuple[float, int, int, int]] = []  # the phase, the day, the bytes, and those beyond its size
+        totals: Counter[int] = Counter()
+        for when, day, size in sorted(entry for one in sent for entry in one["days"]):
+            totals[day] += size
+            self.slices.append((when, day, size, min(size, max(totals[day] - day_bytes[day], 0))))
 
     def named(self, event: str, begin: float = 0, end: float = float("inf")) -> Events:
         return [one for one in self.events if one["event"] == event and begin <= one["time"] < end]
@@ -129,13 +127,13 @@ class Report:
         lost = sum(map(int, re.findall(r"(\d+) computed windows are lost", " ".join(said))))
         expect(not self.named("rollback", table.notice, table.burst), "the notices have caused a rollback")
         row("the machines with notice", f"{len(left)} left with status 0, within {max(left, default=0):.1f} s; "
-            f"{lost} computed windows were lost", "all, and none", len(left) == table.machines // 4 and not lost)
+            f"{lost} computed windows were lost", "all, and none", len(left) == self.plan.machines // 4 and not lost)
 
     def turnover(self) -> None:
         """A commit is lost if it has a day of which the new fleet fetches most."""
         table, fetched = self.table, Counter[int]()
         for when, day, size, _ in self.slices:
-            fetched[day] += size * (when > table.new_fleet)
+            fetched[day] += size * (when >= table.new_fleet)
         resumed = min(day for day, size in fetched.items() if size > self.day_bytes / 2)
         commits = {int(one["detail"].split()[1].rstrip(",")): one["time"]
                    for one in self.named("commit", end=table.new_fleet)}
@@ -149,61 +147,85 @@ class Report:
         row("a commit", took)
 
     def save(self, path: Path) -> None:
-        rates: Counter[int] = Counter()
-        for when, _, size, _ in self.slices:
-            rates[int(when - self.table.start)] += size
-        events = [one | dict(time=round(one["time"] - self.table.start, 3)) for one in self.events]
-        events += [dict(time=second, by="store", event="sent", detail=size) for second, size in rates.items()]
-        path.write_text("".join(json.dumps(one) + "\n" for one in sorted(events, key=lambda one: one["time"])))
+        sent = [dict(time=second, by="store", event="sent", detail=size) for second, size in self.rates.items()]
+        events: Events = [dict(time=self.table.start, event="timetable", **dataclasses.asdict(self.table)), *sent]
+        path.write_text("".join(json.dumps(one | dict(time=round(one["time"] - self.table.start, 3))) + "\n"
+                                for one in sorted(events + self.events, key=lambda one: one["time"])))
+
+    def show(self, floor_s: float, floor_bytes: float) -> None:
+        table, counts, rate = self.table, self.counts, floor_bytes / floor_s
+        end, least = self.named("exited")[-1]["time"], floor_s + table.new_fleet - table.all_go
+        slower, more = (end - table.start) / least, counts["bytes"] / floor_bytes
+        row(f"{self.plan.days} days at {rate / 1e6:.0f} MB/s through all losses",
+            f"{end - table.start:.1f} s; floor {least:.1f} s; {slower:.3f} times", "1.25", slower <= 1.25)
+        row("its bytes", f"{counts['bytes'] / 1e9:.2f} GB; {more:.3f} times the input", "1.1", more <= 1.1)
+        row("its requests", f"{counts['GET']} ranges of {counts['bytes'] / counts['GET'] / 1e6:.1f} MB, "
+            f"{counts['HEAD']} HEADs, {counts['LIST']} listings; {counts['passed on']} for the ledger, the lasting "
+            f"copy and the catalog, with {counts['bytes passed on'] / 1e6:.0f} MB")
+        self.cost("the start", table.start, table.notice, rate)
+        self.cost("the notices", table.notice, table.burst, rate)
+        self.cost("the burst", table.burst, table.all_go, rate)
+        self.cost("the new fleet, and of the end", table.new_fleet, end, rate)
+        self.commits()
+        self.notice()
+        self.turnover()
+
+
+def undisturbed_period(board: Board, plan: Plan) -> pa.Table:
+    with (serving(make_record(plan.shape, WRITTEN_DAYS + 1), float("inf")) as store,
+          tempfile.TemporaryDirectory(dir=SCRATCH) as folder):
+        os.environ.update(board.store.environment, AWS_ENDPOINT_URL=store.endpoint)
+        run_job(["census", f"s3://bucket/{RECORD}/day_*.nc", "--smooth=8", "--memory=4G", "-o", f"{folder}/e.parquet"])
+        return pq.read_table(f"{folder}/e.parquet")
+
+
+def check_catalog(board: Board, plan: Plan) -> None:
+    expected = undisturbed_period(board, plan)
+    files = S3FileSystem(access_key=KEY_ID, secret_key=SECRET, region=board.store.region,
+                         endpoint_override=board.store.server)
+    with files.open_input_file(f"{board.prefix}/eddies.parquet".removeprefix("s3://")) as catalog:
+        difference = first_difference(row_groups(catalog), expected, plan.days)
+        expect(not difference, f"the catalog is not what an undisturbed census on one machine implies: {difference}")
+        row("the catalog", f"{pq.read_metadata(catalog).num_rows} rows in {catalog.size() / 1e6:.0f} MB, all right")
+
+
+def parse_options(words: tuple[str, ...]) -> argparse.Namespace:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--size", choices=SIZES, default="small",
+                        help="`short` has 75 s of work on smaller files, 9 s of notice, and 25 s without machines")
+    parser.add_argument("--machines", type=int, default=16, help="a multiple of 8")
+    parser.add_argument("--processes", type=int, default=1)
+    parser.add_argument("--days", type=int)
+    parser.add_argument("--mb-s", type=float, help="of all servers together")
+    parser.add_argument("--servers", type=lambda text: text.split(","), default=["127.0.0.1:7072"],
+                        help="HOST:PORT,... for scale/spot_server.py")
+    parser.add_argument("--store", metavar="HOST:PORT", help="for the results, if you start all other parts yourself")
+    parser.add_argument("--name", default=f"years-{os.getpid()}", help="one that this store has not seen")
+    return parser.parse_args(words)
 
 
 def run(*words: str) -> None:
-    parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--short", dest="size", action="store_const", const="short", default="full",
-                        help="75 s of work on smaller files, 9 s of notice, and 25 s without machines")
-    parser.add_argument("--machines", type=int, default=16, help="a multiple of 8")
-    parser.add_argument("--processes", type=int, default=1)
-    parser.add_argument("--listen", metavar="HOST:PORT", help="serve machines on which you start scale/spot_machine.py")
-    options = parser.parse_args(words)
-    size = SIZES[options.size]
-    days = DAYS_PER_WORKER * options.machines * options.processes
-    record = daily_files(f"years-{size.shape[0]}-levels", size.shape, "NETCDF4_CLASSIC", 0.0006, days,
-                         chunksizes=(1, 7, 341, 720), **DEFLATED)
-    rate = sum(one.size for one in record.objects.values()) / size.work_s
-    name = f"{size.shape[0]}-levels-{days}-days"
-    floor = kept(f"{name}-floor", lambda: measure_floor(record, rate))
-    host, port = options.listen.split(":") if options.listen else LOOPBACK
-    with (tempfile.TemporaryDirectory(dir=SCRATCH) as folder, ObjectStore(folder) as results,
-          serving(record.objects, rate, (host, int(port))) as store):
-        results.request("PUT", BUCKET)
-        store.other_buckets, store.sent = results.server.removeprefix("http://"), []
-        if options.listen:
-            input("Start the machines, and then press Enter. ")
-        table = make_timetable(options, record, Path(folder))
-        events = run_fleets(table, store, results, is_local=not options.listen)
-        report, counts, catalog = Report(table, record, store.sent, events), store.take_counts(), results.get(CATALOG)
-    report.save(SCRATCH / f"years-{os.getpid()}.jsonl")
-    exits = report.named("exited", table.new_fleet)
-    expect([one["status"] for one in exits] == [0] * table.new_machines, "the new fleet has not ended by itself")
-    expect(digest_of(pa.BufferReader(catalog)) == kept(f"{name}-digest", lambda: undisturbed_digest(record)),
-           "the catalog differs from that of an undisturbed census on one machine")
-    expect(len(report.named("vanished", table.burst, table.burst + 2)) == table.machines // 8, "the burst has missed")
-
-    end, least = exits[-1]["time"], floor["seconds"] + size.absence_s
-    slower, more = (end - table.start) / least, counts["bytes"] / floor["bytes"]
-    row(f"{len(record.objects)} days at {rate / 1e6:.0f} MB/s through all losses",
-        f"{end - table.start:.1f} s; floor {least:.1f} s; {slower:.3f} times", "1.25", slower <= 1.25)
-    row("its bytes", f"{counts['bytes'] / 1e9:.2f} GB; {more:.3f} times the input", "1.1", more <= 1.1)
-    row("its requests", f"{counts['GET']} ranges of {counts['bytes'] / counts['GET'] / 1e6:.1f} MB, {counts['HEAD']} "
-        f"HEADs, {counts['LIST']} listings; {counts['passed on']} for the ledger, the lasting copy and the catalog of "
-        f"{len(catalog) / 1e6:.0f} MB, with {counts['bytes passed on'] / 1e6:.0f} MB")
-    report.cost("the start", table.start, table.notice, rate)
-    report.cost("the notices", table.notice, table.burst, rate)
-    report.cost("the burst", table.burst, table.all_go, rate)
-    report.cost("the new fleet, and of the end", table.new_fleet, end, rate)
-    report.commits()
-    report.notice()
-    report.turnover()
+    options = parse_options(words)
+    SCRATCH.mkdir(parents=True, exist_ok=True)
+    plan = make_plan(options)
+    with contextlib.nullcontext(options.store) if options.store else on_this_host(plan, options.name) as address:
+        board = Board(address, options.name)
+        if not options.store:
+            make_record(plan.shape, plan.days)  # before the servers look for the same files
+        board.put("plan", dataclasses.asdict(plan))
+        day_bytes = [one.size for one in make_record(plan.shape, plan.days).values()]
+        floor_s, floor_bytes = measure_floor(board, plan)
+        start, notice, burst, all_go = (time.time() + 3 + floor_s * quarters / 4 for quarters in range(4))
+        new_fleet = all_go + SIZES[options.size].absence_s
+        table = Timetable(start, notice, burst, all_go, new_fleet, new_fleet + floor_s + 120)
+        board.put("timetable", dataclasses.asdict(table))
+        report = Report(board, plan, table, day_bytes)
+        report.save(SCRATCH / f"{options.name}.jsonl")
+        expect([one["status"] for one in report.named("exited", new_fleet)] == [0] * plan.new_machines,
+               "the new fleet has not ended by itself")
+        report.show(floor_s, floor_bytes)
+        check_catalog(board, plan)
+        expect(len(report.named("vanished", burst, burst + 2)) == plan.machines // 8, "the burst has missed")
 
 
 if __name__ == "__main__":

@@ -40,7 +40,7 @@ async def serve():
             with contextlib.suppress(asyncio.TimeoutError):
                 await asyncio.wait_for(complete[run].wait(), TIMEOUT_SECONDS)
         complete[run].set()
-        writer.write(f"{begins_at.setdefault(run, time.time() + 0.5 + count / 250)}\n".encode())
+        writer.write(f"{begins_at.setdefault(run, time.time() + 0.5 + count / 1000)}\n".encode())
 
     async def answer(reader, writer):
         with contextlib.suppress(ConnectionError), contextlib.closing(writer):

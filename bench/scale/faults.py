@@ -3,6 +3,7 @@
     m7@5            machine 7 stops without closing a connection, as it reaches round 5
     m7@3s           the same, 3 s after the start
     writer@3s       the same for the machine that is to write the catalog; or `coordinator@3s`
+    twentieth@3s    the same for a twentieth of all machines at once, which are drawn at random
     deaths          every 10 s another machine stops so: the coordinator third, the writer sixth, others at random
     m7-throttled    machine 7 is stopped for 16 ms of every 20
     m7-overloaded   other programs leave the workers of machine 7 a fifth of its core
@@ -10,6 +11,7 @@
     m4-m7-cut       machines 4 to 7 are cut off from all others and from the ledger, from 12 s to 27 s after the start
 """
 import contextlib
+import math
 import os
 import random
 import re
@@ -62,7 +64,7 @@ class Faults:
 
     def start(self, name):
         me = f"m{self.options.index}"
-        if timed := re.fullmatch(rf"({me}|writer|coordinator)@([\d.]+)s", name):
+        if timed := re.fullmatch(rf"({me}|writer|coordinator|twentieth)@([\d.]+)s", name):
             return self.in_background(self.die_after, float(timed[2]), timed[1])
         if cut := re.fullmatch(r"m(\d+)-m(\d+)-cut", name):
             return self.in_background(self.cut_off, range(int(cut[1]), int(cut[2]) + 1))
@@ -79,7 +81,10 @@ class Faults:
             os.killpg(self.process.pid, number)
 
     def is_machine(self, name):
-        """Whether it has that name, or has been given that role at some time."""
+        """Whether it has that name, is in that group, or has been given that role at some time."""
+        if name == "twentieth":
+            machines = self.options.machines
+            return self.options.index in random.Random(self.job).sample(range(machines), math.ceil(machines / 20))
         events = {"writer": ["output-writer"], "coordinator": ["start", "takeover", "takeover-with-votes"]}
         if name not in events:
             return name == f"m{self.options.index}"

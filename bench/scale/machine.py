@@ -1,8 +1,7 @@
 """One machine's share of a batch of runs. Start it on each, with the same runs.
 
-A run is a load of loads.py, and then any of the faults of faults.py: `census+m7@5+cold`. The machine that has written
-the catalog then times its own disk and link. The machine named by --founder starts before the others, and so is the
-first coordinator.
+A run is a load of loads.py, and then any of the faults of faults.py: `census+m7@5+cold`. The machine named by --founder
+starts before the others, and so is the first coordinator.
 """
 import argparse
 import gzip
@@ -20,6 +19,7 @@ import faults
 import loads
 from disk_floor import disk_floor
 from link_floor import link_floor
+from samples import sampling
 
 MAX_DISK_SAMPLE_BYTES = 2 << 30
 PACKED_SHARE = 0.27  # of a catalog's bytes, as its rows travel: see journal/packed-rows.md
@@ -45,6 +45,7 @@ def parse_options():
     parser.add_argument("--peers", type=int, default=32, help="how many hosts the others join through; 0 for none")
     parser.add_argument("--timeout", type=float, default=120, help="seconds for each run")
     parser.add_argument("--keep-snapshots", metavar="FIRST:END", help="of each catalog, for check_snapshots.py")
+    parser.add_argument("--floors", action="store_true", help="each catalog's writer then times its disk and its link")
     parser.add_argument("runs", nargs="+")
     options = parser.parse_args()
     options.machines = len(options.hosts)
@@ -102,6 +103,8 @@ def examine_catalog(options, job, folder, note):
     if options.keep_snapshots:
         rows = rows_of_snapshots(catalog, *map(int, options.keep_snapshots.split(":")))
         (options.scratch / f"{job}.csv.gz").write_bytes(gzip.compress(rows, 1))
+    if not options.floors:
+        return
     packed = round(size * PACKED_SHARE)
     shutil.rmtree(folder)
     os.sync()
@@ -144,9 +147,10 @@ def take_part(options, job, run, folder):
         time.sleep(head_start)
         in_force = faults.Faults(options, job, process, folder / f"store/logs/m{options.index}.jsonl", note)
         threads = [in_force.start(name) for name in fault_names]
-        printed, said = process.communicate()
+        with sampling() as samples:
+            printed, said = process.communicate()
         note("command-ended", status=process.returncode, outcome=json.loads(printed or "{}"), said=said[-1000:],
-             processor_seconds=[round(b - a, 2) for a, b in zip(before, processor_seconds())])
+             processor_seconds=[round(b - a, 2) for a, b in zip(before, processor_seconds())], samples=samples)
         in_force.ended.set()
         for thread in filter(None, threads):
             thread.join()

@@ -1,6 +1,6 @@
-"""spot_machine.py BLOCKWORK SCRATCH STORE:PORT HOST INDEX: the life of one machine of ../years.py.
+"""spot_machine.py BLOCKWORK SCRATCH STORE:PORT RUN HOST INDEX: the life of one machine of ../years.py.
 
-It reads the timetable from the store, starts its node when that is due, takes it away as the cloud would, and leaves
+It takes part in the floor, starts its node when the timetable says so, takes it away as the cloud would, and leaves
 its events in the store. The machines' clocks must be in step.
 """
 import contextlib
@@ -12,61 +12,56 @@ import subprocess
 import sys
 import tempfile
 import time
-from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
-ROOT = Path(__file__).resolve().parents[2]
-sys.path += [str(ROOT / "bench"), str(ROOT / "tests/cluster")]
-from harness import family, processor_seconds  # noqa: E402
-from object_store import StoreClient  # noqa: E402
+from samples import sampling
+from spot_plan import RECORD, Board, Plan, Timetable  # which extends the path for the next
 
-BUCKET = "s3://results"
-STATUS_LEAD_S = 2  # The machines ask for the coordinator's name so long before it goes.
+from harness import family, processor_seconds
+
+STATUS_LEAD_S = 3  # The machines ask for the coordinator's name so long before it goes.
+FLOOR_CONNECTIONS = 8  # for each worker
 
 
-@dataclass
-class Timetable:
-    """Times are by the clock. The first fleet has the indices below `machines`, and the second those from there on."""
-    machines: int
-    processes: int
-    census: list[str]
-    secret: str
-    start: float
-    notice: float
-    notice_ends: float
-    burst: float
-    all_go: float
-    new_fleet: float
-    limit: float
-
-    @property
-    def new_machines(self) -> int:
-        return self.machines * 3 // 4
+def take_part_in_floor(program: str, board: Board, plan: Plan, index: int) -> None:
+    urls = [f"http://{plan.servers[0]}/bucket/{RECORD}/day_{index * plan.floor_days + day:06}.nc"
+            for day in range(plan.floor_days)]
+    command = [str(Path(program).with_name("download_floor")), "decode", str(FLOOR_CONNECTIONS * plan.processes)]
+    with subprocess.Popen([*command, *urls], stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True) as floor:
+        assert floor.stdout is not None and floor.stdout.readline() == "ready\n"
+        board.put(f"ready-{index}", True)
+        time.sleep(max(0, board.wait_for("floor-begins") - time.time()))
+        board.put(f"floor-{index}", json.loads(floor.communicate("\n")[0]))
 
 
 class Machine:
-    def __init__(self, program: str, folder: Path, table: Timetable, index: int) -> None:
-        self.program, self.folder, self.table, self.index = program, folder, table, index
+    def __init__(self, program: str, folder: Path, board: Board, plan: Plan, index: int) -> None:
+        self.program, self.folder, self.prefix, self.plan, self.index = program, folder, board.prefix, plan, index
+        self.table = Timetable(**board.wait_for("timetable"))
         self.events: list[dict[str, Any]] = []
+        self.processor_before = processor_seconds()
 
     def note(self, event: str, **more: Any) -> None:
         self.events.append(dict(time=time.time(), by=f"m{self.index}", event=event, **more))
 
     def start(self, host: str, when: float, machines: int) -> None:
         (secret := self.folder / "secret").touch(0o600)
-        secret.write_text(self.table.secret)
+        secret.write_text(self.plan.secret)
         time.sleep(max(0, when - time.time()))
         with (self.folder / "said").open("w") as said:
             self.node = subprocess.Popen(
                 [self.program, "node", f"--name=m{self.index}", f"--listen={host}", f"--machines={machines}",
-                 f"--processes={self.table.processes}", f"--store={self.folder}/store", f"--logs={self.folder}/logs",
-                 f"--secret={secret}", f"--ledger={BUCKET}/ledger", "--", self.program, *self.table.census],
+                 f"--processes={self.plan.processes}", f"--store={self.folder}/store", f"--logs={self.folder}/logs",
+                 f"--secret={secret}", f"--ledger={self.prefix}/ledger", "--", self.program, "census",
+                 f"s3://bucket/{RECORD}/day_*.nc", "--smooth=8", f"--memory={self.plan.memory_mb}M", "--json",
+                 f"--grace={self.plan.notice_s * 2 / 3}", "-o", f"{self.prefix}/eddies.parquet"],
                 stdout=said, stderr=said, cwd=self.folder)
 
     def runs_until(self, when: float) -> bool:
         with contextlib.suppress(subprocess.TimeoutExpired):
-            self.note("exited", status=self.node.wait(max(0, when - time.time())), processor=processor_seconds())
+            self.note("exited", status=self.node.wait(max(0, when - time.time())),
+                      processor=processor_seconds() - self.processor_before)
         return self.node.returncode is None
 
     def vanish(self) -> None:
@@ -86,29 +81,31 @@ class Machine:
         """The burst takes the coordinator, and those that follow it among the machines that had no notice."""
         status = subprocess.run([self.program, "status", self.folder / "store", "--json"], capture_output=True)
         coordinator = int(json.loads(status.stdout)["coordinator"][1:])
-        staying = [index for index in range(self.table.machines) if index % 4]
+        staying = [index for index in range(self.plan.machines) if index % 4]
         staying.sort(key=lambda index: index < coordinator)
-        return self.index in staying[:self.table.machines // 8]
+        return self.index in staying[:self.plan.machines // 8]
 
     def await_end(self) -> None:
         """Returns when the machine is due to go, or once its node has ended."""
         table = self.table
-        if self.index >= table.machines:
+        if self.index >= self.plan.machines:
             self.runs_until(table.limit)
         elif self.index % 4:
             if self.runs_until(table.burst - STATUS_LEAD_S):
                 self.runs_until(table.burst if self.is_in_burst() else table.all_go)
         elif self.runs_until(table.notice):
             self.node.terminate()
-            self.runs_until(min(table.notice_ends, table.all_go))
+            self.runs_until(min(table.notice + self.plan.notice_s, table.all_go))
 
     def live(self, host: str) -> None:
-        if self.index < self.table.machines:
-            self.start(host, self.table.start, self.table.machines)
+        if self.index < self.plan.machines:
+            self.start(host, self.table.start, self.plan.machines)
         else:
-            self.start(host, self.table.new_fleet, self.table.new_machines)
+            self.start(host, self.table.new_fleet, self.plan.new_machines)
         try:
-            self.await_end()
+            with sampling() as taken:
+                self.await_end()
+            self.note("samples", samples=taken)
         finally:
             if self.node.poll() is None:
                 self.vanish()
@@ -117,18 +114,19 @@ class Machine:
             self.events += [json.loads(line) for line in log.read_text().splitlines() if line.endswith("}")]
 
 
-def main(program: str, scratch: str, address: str, host: str, index: str) -> None:
-    server, port = address.split(":")
-    store = StoreClient(server, int(port))
-    os.environ.update(store.environment)
-    while not (text := store.get(f"{BUCKET}/timetable")):
-        time.sleep(1)
+def main(program: str, scratch: str, results: str, run: str, host: str, index: str) -> None:
+    board = Board(results, run)
+    plan = Plan(**board.wait_for("plan"))
+    os.environ.update(board.store.environment, AWS_ENDPOINT_URL=f"http://{plan.servers[0]}", no_proxy="*")
+    if int(index) < plan.machines:
+        board.wait_for("all-serving")
+        take_part_in_floor(program, board, plan, int(index))
     with tempfile.TemporaryDirectory(dir=scratch) as folder:
-        machine = Machine(os.path.abspath(program), Path(folder).resolve(), Timetable(**json.loads(text)), int(index))
+        machine = Machine(os.path.abspath(program), Path(folder).resolve(), board, plan, int(index))
         try:
             machine.live(host)
         finally:
-            store.put(f"{BUCKET}/events/{index}", json.dumps(machine.events).encode())
+            board.put(f"events-{index}", machine.events)
 
 
 if __name__ == "__main__":

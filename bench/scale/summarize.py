@@ -8,6 +8,8 @@ import statistics
 import sys
 from pathlib import Path
 
+from samples import COLUMNS, PERIOD_S
+
 # Counted in the column "events". A run in which nothing goes wrong has none of them.
 WARNINGS = ["takeover", "takeover-with-votes", "replay", "rollback", "epoch", "pause", "rejoin", "worker-lost",
             "transfer-timeout", "ledger-unreachable", "cas-unknown", "log-over-budget", "quarantine", "piece-lost",
@@ -71,6 +73,8 @@ def row_of(job, events):
         "link_floor": " ".join(str(event["seconds"]) for event in named(events, "link-floor")),
         "to_replay": " ".join(map(str, seconds_to_replay(events))),
         "catalog_bytes": " ".join({str(event["bytes"]) for event in named(events, "catalog")}),
+        "to_death": seconds_to("died"),
+        "start_spread": round(last_start(events) - named(events, "command-started")[:2][-1]["time"], 2),
     }
 
 
@@ -90,17 +94,35 @@ def print_timeline(job, events):
         print(f"{event['time'] - zero:8.2f} {event['by']:8} {name} {event.get('detail', '')[:220]} {span}")
 
 
+def print_load(job, events):
+    """For each period, the samples of the coordinator, of the last writer, and the mean of all that lived."""
+    zero, dead = last_start(events), {event["by"] for event in named(events, "died")}
+    periods = collections.defaultdict(dict)
+    for end in [end for end in named(events, "command-ended") if end["by"] not in dead]:
+        for time, *values in end["samples"]:
+            periods[round((time - zero) / PERIOD_S)][end["by"]] = values
+    roles = [event["by"] for name in ["round", "output-writer"] for event in named(events, name)[-1:]]
+    print(f"{job}: the share of busy machines; then {', '.join(COLUMNS[1:])} of the mean, {' and '.join(roles)}")
+    for period, machines in sorted(periods.items()):
+        busy = statistics.mean(sum(values[:3]) > 0.8 for values in machines.values())
+        rows = [map(statistics.mean, zip(*machines.values())), *(machines.get(role, []) for role in roles)]
+        print(f"{period * PERIOD_S:5.1f} {busy:4.0%}", *(" ".join(
+            f"{value:4.{2 if column < 4 else 0}f}" for column, value in enumerate(row)) for row in rows), sep=" | ")
+
+
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("folder", help="holds the --out folder of every machine")
     parser.add_argument("--batch", default="*")
     parser.add_argument("--timeline", metavar="TEXT", help="of each run whose name has this in it")
+    parser.add_argument("--load", metavar="TEXT", help="what the machines' cores and links did in those runs")
     options = parser.parse_args()
     jobs = read_jobs(options.folder, options.batch)
-    if options.timeline is not None:
-        for job in [job for job in jobs if options.timeline in job]:
-            print_timeline(job, jobs[job])
-        return
+    for text, show in (options.timeline, print_timeline), (options.load, print_load):
+        if text is not None:
+            for job in [job for job in jobs if text in job]:
+                show(job, jobs[job])
+            return
     rows = [row_of(job, events) for job, events in jobs.items()]
     writer = csv.DictWriter(sys.stdout, rows[0], lineterminator="\n")
     writer.writeheader()
