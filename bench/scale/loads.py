@@ -3,6 +3,7 @@
 `ocean-N`, `plain-N` and `rows-N` have N snapshots. Those that read files have a fixed size.
 inputs.sh makes the files, in the folder `inputs` of --scratch. `stored-T,Z,Y,X` reads from the servers of store.py,
 and `twin-T,Z,Y,X` makes up the same ocean, and so gives the same catalog.
+`LOAD-parquet` writes that load's catalog as Parquet, to the servers of output_store.py.
 """
 import re
 
@@ -30,7 +31,9 @@ def stored_urls(shape, servers):
             for day in range(int(shape.split(",")[0]))]
 
 
-def command(load, machines, servers=()):
+def command(load, machines, servers=(), parquet=None):
+    if load.endswith("-parquet"):
+        return [parquet if word == "catalog.csv" else word for word in command(load.removesuffix("-parquet"), machines)]
     if stored := re.fullmatch(r"(stored|twin)-([\d,]+)", load):
         files = stored_urls(stored[2], servers) if stored[1] == "stored" else ["--synthetic", stored[2]]
         return ["census", *files, "-o", "catalog.csv"]

@@ -17,6 +17,7 @@ from pathlib import Path
 import barrier
 import faults
 import loads
+import output_store
 from disk_floor import disk_floor
 from link_floor import link_floor
 from samples import sampling
@@ -35,7 +36,8 @@ def parse_options():
                         help="HOST,HOST,HOST on which ledger.sh runs")
     parser.add_argument("--hosts", type=lambda text: text.split(","), required=True,
                         help="HOST,HOST,...: the name by which each machine is reached")
-    parser.add_argument("--servers", type=lambda text: text.split(","), help="HOST,HOST,... on which store.py runs")
+    parser.add_argument("--servers", type=lambda text: text.split(","),
+                        help="HOST,HOST,... on which store.py or output_store.py runs")
     parser.add_argument("--index", type=int, required=True, help="of this machine among those, from 0")
     parser.add_argument("--batch", required=True, help="a name that this ledger has not seen")
     parser.add_argument("--processes", type=int, help="workers of a machine; by default, one for each core")
@@ -64,7 +66,8 @@ def node_command(options, job, load, store):
         "--machines", options.machines, "--secret", keys / "secret", "--job", job, "--ledger", ledger,
         "--ledger-ca", keys / "ca.crt", "--ledger-cert", keys / "client.crt", "--ledger-key", keys / "client.key",
         *(f"{name}={value}" for name, value in optional.items() if value),
-        "--", blockwork, *loads.command(load, options.machines, options.servers), *options.job_options, "--json"]]
+        "--", blockwork, *loads.command(load, options.machines, options.servers, output_store.catalog_of(job)),
+        *options.job_options, "--json"]]
 
 
 def processor_seconds():
@@ -164,6 +167,8 @@ def main():
     options = parse_options()
     if options.host is None:
         return
+    if options.servers:
+        os.environ |= output_store.environment(options.servers, options.index)
     (options.keys / "secret").chmod(0o600)
     options.out.mkdir(parents=True, exist_ok=True)
     folder = options.scratch / "job"
