@@ -33,7 +33,7 @@ def first_difference(groups: Iterator[pa.Table], expected: pa.Table, days: int) 
     period = pc.max(expected["snapshot"]).as_py()
     known = [expected.filter(pc.field("snapshot") == day) for day in range(period + 1)]
     links = [predecessors(before, after) for before, after in zip(known, known[1:])]
-    steps = {name: known[period][name].to_numpy() - known[0][name].to_numpy() for name in RISING}
+    steps = {name: known[period][name].to_numpy()[0] - known[0][name].to_numpy()[0] for name in RISING}
     waiting, tracks = expected.slice(0, 0), known[0]["track"].to_numpy()
     for day in range(days):
         like = known[day % period]
