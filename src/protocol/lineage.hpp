@@ -8,6 +8,7 @@
 // of Raft's log, two records that agree on who made the n-th save agree on all saves up to it.
 
 #include <cstdint>
+#include <optional>
 #include <vector>
 
 namespace bw {
@@ -25,6 +26,7 @@ struct Lineage {
   // Within a lineage each commit goes on from the one before. A new one begins when the job gives
   // up its commit for another, or for its input.
   std::uint32_t number = 0;
+  std::optional<std::int64_t> first_round{};  // of the commit that it began from, if not the input
 
   void add_save(std::uint64_t coordinator);
   // Whether this includes all of `earlier`. Of saves before its terms, it knows only the count.

@@ -118,10 +118,10 @@ void ProgressDisplay::announce_changes(const Status& status) {
   }
   for (const std::string& line : health_news_.take(status)) announce(line);
   if (shown_.record && status.lineage > shown_.lineage) {
-    const auto& commit = status.record->commit;
-    announce(commit ? fmt::format("the job goes on from round {}, the latest that is wholly there",
-                                  commit->round.value)
-                    : "the job has given up its commit, and loads its input again");
+    const auto& round = status.record->lineage.first_round;  // it may have committed since
+    announce(round ? fmt::format("the job goes on from round {}, the latest that is wholly there",
+                                 *round)
+                   : "the job has given up its commit, and loads its input again");
     if (const auto& kept = status.record->set_aside.lasting) {
       announce(fmt::format(
           "the lasting copy of round {} cannot be read; the job returns to it if that changes",

@@ -4,6 +4,7 @@
 #include <gtest/gtest.h>
 
 #include "fuzz/sample_record.hpp"
+#include "status/progress_display.hpp"
 #include "storage_rig.hpp"
 
 namespace bw {
@@ -25,6 +26,21 @@ TEST(Status, SaysHowMuchWorkIsUnsaved) {
   const Status status = status_of({record, coordinator_status});
   EXPECT_THAT(as_json(status), testing::HasSubstr(R"("unsaved_rounds":3,"unsaved_seconds":41.3)"));
   EXPECT_THAT(as_text(status), testing::HasSubstr("3 rounds, 41 s of work"));
+}
+
+TEST(Status, AJobThatWentBackToItsInputSaysSoAlthoughItHasCommittedSince) {
+  const storage_rig::Scratch scratch;
+  const detail::Plan plan{Grid{.cells = {4}, .blocks = {1}}};
+  const JobDir dir(scratch / "job");
+  ProgressDisplay display(plan, dir);
+  Record record{.view = std::make_shared<View>(),
+                .commit = std::make_shared<Commit>(Commit{.round = Round(10)})};
+  testing::internal::CaptureStderr();
+  display.show(status_of({record}), {}, {});
+  record.lineage.number = 1;
+  record.commit = std::make_shared<Commit>(Commit{.round = Round(4)});
+  display.show(status_of({record}), {}, {});
+  EXPECT_THAT(testing::internal::GetCapturedStderr(), testing::HasSubstr("loads its input again"));
 }
 
 // A resume asks the copy whether the ledger has gone back, and whether a run is over.

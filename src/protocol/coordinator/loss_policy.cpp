@@ -127,6 +127,8 @@ void begin_lineage(const ClusterSnapshot& cluster, const EpochChange::Origin& or
   }
   if (given_up == next.commit) return;
   ++next.lineage.number;
+  next.lineage.first_round.reset();
+  if (next.commit) next.lineage.first_round = next.commit->round.value;
   const bool goes_forward =
       origin.cause == Cause::holders_returned || origin.cause == Cause::copy_returned;
   cluster.note_if_recorded(
