@@ -267,6 +267,25 @@ def test_a_resume_of_the_first_job_keeps_what_was_appended(jobs, table):
     record.assert_reaches(9)
 
 
+@pytest.mark.parametrize("table", ["csv", "parquet", "nc"])
+def test_a_resume_that_is_under_way_keeps_what_is_appended_meanwhile(jobs, table, monkeypatch):
+    record, stopped = Record(jobs, table), jobs.folder / "stopped"
+    first = record.start(0, 5, "--failure-timeout 60")
+    first.outcome()
+    for name in record.names:  # so that the resume writes them again
+        shutil.move(jobs.folder / name, jobs.folder / f"old-{name}")
+    with monkeypatch.context() as patch:
+        patch.setenv("LD_PRELOAD", str(BLOCKWORK.parent / "libdraft_faults.so"))
+        patch.setenv("DRAFT_STOP_AT_SYNC", str(stopped))
+        again = jobs.resume(first)
+    wait_until(lambda: os.path.lexists(stopped), "the resume to stop")
+    record.run(0, 5)
+    record.run(4, 9)
+    os.kill(again.process.pid, signal.SIGCONT)
+    assert again.wait() == 1 and "has extended it to 9 snapshots" in again.stderr, again.stderr
+    record.assert_reaches(9)
+
+
 def test_a_machine_of_the_first_job_that_returns_keeps_what_was_appended(jobs, start_node):
     record = Record(jobs)
     program = [BLOCKWORK, *words(*record.words(0, 5))]
@@ -283,6 +302,15 @@ def test_the_labels_and_links_of_another_catalog_are_not_extended(jobs):
     other = swirls((5, 2, 30, 40), seed=1).write(jobs.folder / "other.nc")
     jobs.start("census", other, "-o other.csv --links links.csv --labels labels.zarr --processes 2").outcome()
     record.assert_refuses("another catalog, which is 'other.csv'", 4, 9)
+
+
+def test_labels_of_an_earlier_version_of_the_files_are_not_extended(jobs):
+    record = Record(jobs)
+    record.run(0, 5, "")
+    with netCDF4.Dataset(record.files[0], "a") as file:
+        file["u"][:] = -file["u"][:]
+    jobs.start("census", *record.files[:5], "-o eddies.csv --links links.csv --labels new.zarr --processes 2").outcome()
+    record.assert_refuses("begun from other files than eddies.csv", 4, 9)
 
 
 def test_a_link_that_fails_does_not_bring_the_earlier_output_back(jobs):

@@ -68,21 +68,31 @@ std::string way_to_catalog(const std::string& from, const std::string& catalog) 
 
 // A resume, or a machine that comes late, writes a job's output again if another has taken its
 // name. The files of the snapshots that were appended may be gone by then.
-void check_not_extended(const std::string& path, const Note& ours) {
-  Note found;
-  try {
-    found = Note::parse(bw::detail::find_earlier_output(path).note, path);
-  } catch (const bw::BadInput&) {
-    return;
-  }
+void check_not_extended(const std::string& path, const Note& ours, const std::string& text) {
+  if (text.empty()) return;
+  const Note found = Note::parse(text, path);
   if (!found.before || found.first_time != ours.first_time ||
       found.now.snapshots <= ours.now.snapshots) {
     return;
   }
   throw bw::BadInput(fmt::format(
-      "cannot write {}: --append has extended it to {} snapshots, and this job has only {}; to "
-      "replace it, remove it first",
+      "{} is kept: --append has extended it to {} snapshots, and this job has only {}; to replace "
+      "it, remove it first",
       path, found.now.snapshots, ours.now.snapshots));
+}
+
+// For a refusal before the job's work. What cannot be read now is judged when it is replaced.
+std::string note_if_readable(const std::string& path) try {
+  return bw::detail::find_earlier_output(path).note;
+} catch (const bw::BadInput&) {
+  return "";
+}
+
+std::string digest_of_files(const Source& source) {
+  std::vector<std::int64_t> stamps;
+  for (const auto& [path, stamp] : source.rereadable().inspected)
+    stamps.insert(stamps.end(), {stamp.bytes, stamp.modified_ns});
+  return digest_of(stamps);
 }
 
 }  // namespace
@@ -119,6 +129,11 @@ void Appender::find(const std::string& path, const std::string& catalog, const S
                      fmt::format("it was written with another catalog, which is '{}' from its "
                                  "folder; give the outputs of one census",
                                  note.catalog));
+  }
+  if (!behind_path_.empty() && note.origin != behind_.origin) {
+    refuse_to_append(path, fmt::format("it was begun from other files than {}; run on the whole "
+                                       "record without --append",
+                                       behind_path_));
   }
   if (behind_path_.empty() || note.now.snapshots < behind_.now.snapshots) {
     behind_path_ = path;
@@ -197,6 +212,8 @@ Note Appender::note_for(std::size_t cutoff, const Input& input) const {
             end_};
   if (behind_path_.empty() && !axes.time.values.empty()) note.first_time = axes.time.values.front();
   if (appends_) note.before = base_;
+  if (paths_[cutoff].labels || paths_[cutoff].links)
+    note.origin = base_.snapshots > 0 ? behind_.origin : digest_of_files(*input.source);
   for (const auto& [path, one] : earlier_) {
     if (one.note && one.note->grid != note.grid) {
       refuse_to_append(path,
@@ -234,9 +251,17 @@ void Appender::prepare(Outputs& outputs, std::size_t cutoff, const Input& input)
   note.tracks = outputs.sequel.digest_of_tracks();
   const auto succession = [&](const std::string& path, std::int64_t kept) {
     note.catalog = way_to_catalog(path, paths.catalog);
-    if (!appends_ && bw::detail::may_have_been_published()) check_not_extended(path, note);
-    return bw::detail::Succession{
-        note.text(), appends_ ? std::optional(earlier_.at(path).stamp) : std::nullopt, kept};
+    bw::detail::Succession made{.note = note.text(), .kept = kept};
+    if (appends_) {
+      made.replaced_stamp = earlier_.at(path).stamp;
+      Note lasting = note;
+      lasting.origin.clear();  // a resume may be given copies of the files
+      made.note_in_fingerprint = lasting.text();
+    } else if (bw::detail::may_have_been_published()) {
+      made.check_replaced = std::bind_front(check_not_extended, path, note);
+      made.check_replaced(note_if_readable(path));
+    }
+    return made;
   };
   set_succession(file, succession(paths.catalog, kept_rows));
   if (outputs.links && paths.links)

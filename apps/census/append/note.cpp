@@ -37,6 +37,7 @@ std::string Note::text() const {
   all["format"] = note_format;
   if (before) all.update({{"before", *before}, {"tracks", tracks}});
   if (!catalog.empty()) all["catalog"] = catalog;
+  if (!origin.empty()) all["origin"] = origin;
   std::string text;
   for (const char letter : all.dump(-1, ' ', true, nlohmann::json::error_handler_t::replace))
     letter == ' ' ? text += "\\u0020" : text += letter;
@@ -49,6 +50,7 @@ Note Note::parse(const std::string& text, const std::string& path) try {
   Note note = all.get<Note>();
   if (all.contains("before")) note.before = all.at("before").get<Extent>();
   note.catalog = all.value("catalog", "");
+  note.origin = all.value("origin", "");
   if (is_sound(note.now) && is_sound(note.before.value_or(Extent()))) return note;
   refuse_to_append(path, "its note for --append is damaged; run without that on the whole record");
 } catch (const nlohmann::json::exception&) {

@@ -38,6 +38,7 @@ struct Note {
   std::optional<Extent> before{};
   std::string tracks{};
   std::string catalog{};  // only of labels and links: the way from their folder to it
+  std::string origin{};   // only if there are such: a digest of the files of the first census
 
   std::string text() const;
   static Note parse(const std::string& text, const std::string& path);  // throws bw::BadInput

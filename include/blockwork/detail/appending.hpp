@@ -26,6 +26,9 @@ struct Succession {
   // must have the same columns or variables. In Parquet, only a table of int64 can keep a part of a
   // row group.
   std::int64_t kept = 0;
+  std::optional<std::string> note_in_fingerprint{};  // in place of `note`
+  // Gets the note of what the job is about to replace, and throws BadInput if that must stay.
+  std::function<void(const std::string& note)> check_replaced{};
 };
 
 // For a table or a field, once it has been declared, and before it is given to the job.

@@ -53,6 +53,7 @@ void Replacement::check() {
       objection(destination_, keeps_files ? Scrutiny::at_the_start : Scrutiny::in_full, passed_);
   if (!reason.empty()) destination_.fail(reason);
   check_succession(destination_, passed_.edition);
+  if (!passed_.edition.empty()) check_note_of_replaced(destination_);
 }
 
 }  // namespace bw::io

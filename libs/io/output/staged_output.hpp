@@ -129,8 +129,10 @@ class StagedOutput : public Interface, public detail::Sealed, public Successor {
  protected:
   // The stamp is left out, since a resume may find that the job has been published already.
   Bytes with_succession(Bytes description) const {
-    const auto& [note, replaced_stamp, kept] = destination_.succession();
-    return replaced_stamp ? to_bytes(description, note, kept) : std::move(description);
+    const detail::Succession& succession = destination_.succession();
+    if (!succession.replaced_stamp) return description;
+    return to_bytes(description, succession.note_in_fingerprint.value_or(succession.note),
+                    succession.kept);
   }
 
   Destination destination_;

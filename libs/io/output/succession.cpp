@@ -56,6 +56,14 @@ void check_succession(const Destination& destination, const std::string& edition
       "job");
 }
 
+void check_note_of_replaced(const Destination& destination) try {
+  const auto& check = destination.succession().check_replaced;
+  if (!check) return;
+  if (const auto occupant = destination.area().occupant()) check(note_of(destination, *occupant));
+} catch (const BadInput& error) {
+  destination.fail(error.what());
+}
+
 void copy_earlier_output(const Destination& destination, const std::function<void()>& copy) try {
   if (destination.succession().kept == 0) return;
   check_succession(destination, destination.area().occupant().value_or(Occupant()).edition());
