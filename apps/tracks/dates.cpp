@@ -86,11 +86,11 @@ std::string calendar_of_dates(const bw::TableReader& table, const std::string& c
   if (has_30th_of_february(table, column)) return "360_day";
   const Dates dates = some_dates(table, column);
   const std::vector<double> standard = steps_between(dates, "standard");
-  if (standard.size() > 1 && is_even(standard)) return "standard";
+  const bool fits_standard = standard.size() > 1 && is_even(standard);
   const char* likeliest = nullptr;
   for (const char* calendar : {"noleap", "360_day", "all_leap", "julian"}) {
     const std::vector<double> steps = steps_between(dates, calendar);
-    if (steps.empty() || steps == standard) continue;
+    if (steps.empty() || steps == standard || (fits_standard && !is_even(steps))) continue;
     if (likeliest == nullptr || is_even(steps)) likeliest = calendar;
     if (is_even(steps)) break;
   }

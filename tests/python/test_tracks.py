@@ -135,6 +135,13 @@ def test_calendars(jobs, calendar, step, asks_for):
     check(run(jobs, "copy.csv", f"--calendar {asks_for}" if asks_for else ""), *truth, False)
 
 
+def test_dates_that_are_evenly_spaced_in_two_calendars_are_ambiguous(jobs):
+    census(jobs.folder, swirls((3, *SHAPE[1:])), ["csv"], time=dict(units="days since 2001-01-01", calendar="360_day"),
+           step=360)
+    (jobs.folder / "copy.csv").write_bytes((jobs.folder / "eddies.csv").read_bytes())
+    refuses(jobs, "--calendar 360_day", "copy.csv")
+
+
 def test_a_plane_without_dates(jobs):
     ocean = swirls(SHAPE, x=np.arange(40.), y=np.arange(24.), units=("km", "km"))
     catalog = census(jobs.folder, ocean, ["csv", "nc"], time={}) / "eddies.nc"
