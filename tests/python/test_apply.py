@@ -423,3 +423,14 @@ def test_a_group_that_a_gap_has_spoilt_is_not_taken_for_an_empty_one(grouped):
     sst[[0, 7], -1, -1] = np.nan
     with pytest.raises(bw.BadInput, match='combine="nansum"'):
         bw.apply(total, sst, classes, combine="sum", blocks={"time": 43}, processes=2)
+
+
+def test_a_block_of_nothing_but_gaps_is_not_taken_for_empty_bins():
+    def total(a, skipna):
+        return a.groupby_bins("lat", [-200, -100, 0, 100]).sum(..., skipna=skipna)
+
+    sst = ocean().sst.fillna(1)
+    sst[:43] = np.nan
+    check(lambda a: total(a, True), sst, combine="sum", blocks={"time": 43})
+    with pytest.raises(bw.BadInput, match='combine="nansum"'):
+        bw.apply(total, sst, kwargs={"skipna": False}, combine="sum", blocks={"time": 43}, processes=2)

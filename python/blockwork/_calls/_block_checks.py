@@ -34,6 +34,11 @@ def _differ(ours: Returned, theirs: Returned, names: Sequence[Hashable], scales:
     return False
 
 
+def _filler_for(cells: np.ndarray, gaps: np.ndarray) -> np.inexact:
+    """One of the values; or, if there are only gaps, one that no bin with finite edges is likely to hold."""
+    return np.sqrt(np.finfo(cells.dtype).max) if gaps.all() else cells.flat[gaps.argmin()]
+
+
 class BlockChecks:
     """Those of one worker. It puts the function into the terms of `DepthCheck`, and also tests `combine`."""
 
@@ -108,10 +113,9 @@ class BlockChecks:
             return
         arrays = self._held.arrays
         gaps = {key: gap for key, one in arrays.items() if one.dtype.kind in "fc" and (gap := np.isnan(one)).any()}
-        if not gaps or (self._spanning and all(key in gaps and gaps[key].all() for key in self._spanning)):
+        if not gaps:
             return
-        filled = {key: np.where(gap, np.nan_to_num(arrays[key].flat[gap.argmin()]), arrays[key])
-                  for key, gap in gaps.items()}
+        filled = {key: np.where(gap, _filler_for(arrays[key], gap), arrays[key]) for key, gap in gaps.items()}
         with warnings.catch_warnings(action="ignore"):
             other = self._function(Cutout(self._held.box, arrays | filled), box).variables
         for name in names:
