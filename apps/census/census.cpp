@@ -118,6 +118,9 @@ struct Request {
   LayoutRequest layout;
   std::string catalog;
   bool append = false;
+  // It is off because an eddy across such a fold is then listed twice. Turn it on for a box that
+  // was cut from a tripolar grid, if the whole is not at hand (journal/north-fold.md).
+  bool fold_is_edge = false;
   std::optional<std::string> labels;
   std::optional<std::string> map;
   Criteria criteria;
@@ -134,6 +137,8 @@ struct Request {
     app.add_flag(
         "--append", append,
         "extend the outputs; the files are the whole record, or begin at their last snapshot");
+    app.add_flag("--fold-is-edge", fold_is_edge,
+                 "take a north fold that the files have only in part for an edge");
     // Labels are off because most runs need only the catalog, and a Zarr store of them added 17% to
     // 26% to a census. Ask for them to work on the eddies' cells (journal/census-labels.md).
     app.add_option("--labels", labels, "a .nc or .zarr file with the id of each cell's eddy");
@@ -248,6 +253,11 @@ class PlannedCensus : public Census {
         appender_(request_.append, paths_, request_.criteria, request_.input),
         input_(request_.open(options.check ? Headers::all : headers, appender_)),
         config_(configure(options)) {
+    const auto& grid = input_.source->axes().curvilinear;
+    require(request_.fold_is_edge || !grid || !grid->has_fold_as_edge(),
+            "eddies can be followed across this grid's north fold only if the files have all of "
+            "its columns, and its rows from south to north; to list such an eddy once on each "
+            "side, give --fold-is-edge");
     const Layout& layout = config_.layout;
     if (layout.stages.single) input_.source->offer_margin(layout.stages.ghost_width);
     for (const OutputPaths& one : paths_) {

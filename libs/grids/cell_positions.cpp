@@ -135,6 +135,11 @@ CellPositions CellPositions::with_any_fold() && {
   return std::move(*this);
 }
 
+bool CellPositions::has_fold_as_edge() const {
+  return !fold_ && !points_.metres &&
+         has_any_fold(points_.rows, columns_, [this](const Box& box) { return as_stored(box); });
+}
+
 std::vector<Position> CellPositions::of(const Box& cells) const {
   std::vector<Position> result = as_stored(cells);
   if (!fold_) return result;

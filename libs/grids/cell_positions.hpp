@@ -28,6 +28,7 @@ class CellPositions {
   std::int64_t first_column() const { return first_column_; }
   bool periodic() const { return periodic_; }
   const std::optional<Fold>& fold() const { return fold_; }
+  bool has_fold_as_edge() const;
 
   // In C order. Outside the grid, columns wrap if it is periodic. A point that repeats a cell
   // across the fold has its position. All else outside is missing.

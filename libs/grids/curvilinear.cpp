@@ -243,6 +243,7 @@ std::int64_t CurvilinearGrid::columns() const { return impl_->cells.columns(); }
 std::int64_t CurvilinearGrid::first_column() const { return impl_->cells.first_column(); }
 bool CurvilinearGrid::periodic() const { return impl_->cells.periodic(); }
 const std::optional<Fold>& CurvilinearGrid::fold() const { return impl_->cells.fold(); }
+bool CurvilinearGrid::has_fold_as_edge() const { return impl_->cells.has_fold_as_edge(); }
 bool CurvilinearGrid::spherical() const { return !impl_->cells.points().metres; }
 
 CurvilinearGrid::Metrics CurvilinearGrid::metrics(const Box& box) const {

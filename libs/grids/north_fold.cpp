@@ -10,6 +10,7 @@ namespace {
 // NEMO's newer versions may keep two rows beyond the one on the fold.
 constexpr std::int64_t max_repeated_rows = 2;
 constexpr std::int64_t sampled_columns = 32;
+constexpr std::int64_t min_twins_in_a_row = 3;
 
 double distance_squared(const Position& a, const Position& b) {
   const Position between = difference(a, b);
@@ -46,7 +47,28 @@ class Line {
     return std::nullopt;
   }
 
+  // Also for only a part of its length, which then reaches one of its ends.
+  bool runs_back() const {
+    for (std::int64_t sample = 0; sample <= sampled_columns; ++sample) {
+      const std::int64_t end = 1 + sample * (columns_ - 3) / sampled_columns;
+      const std::optional<std::int64_t> other = nearest_to(end);
+      if (!other) continue;
+      std::int64_t in_a_row = 0;
+      for (std::int64_t i = std::min(end, *other); i <= std::max(end, *other); ++i) {
+        in_a_row = meet(i, end + *other - i) && !is_shrunk_at(i) ? in_a_row + 1 : 0;
+        if (in_a_row == min_twins_in_a_row) return true;
+      }
+    }
+    return false;
+  }
+
  private:
+  // To a point, as rows are that close in on a pole of the grid.
+  bool is_shrunk_at(std::int64_t column) const {
+    return 1e4 * distance_squared(points_[(column + 1) % columns_], points_[column]) <
+           steps_squared_[column];
+  }
+
   std::optional<std::int64_t> nearest_to(std::int64_t column) const {
     std::optional<std::int64_t> nearest;
     double least = INFINITY;
@@ -87,6 +109,25 @@ std::optional<Fold> find_fold(
     if (auto fold = Line(row(row_sum / 2 - 1), row(row_sum / 2), row_sum).fold()) return fold;
   }
   return std::nullopt;
+}
+
+bool has_any_fold(std::int64_t rows, std::int64_t columns,
+                  const std::function<std::vector<Position>(const Box&)>& positions_of) {
+  if (columns < 2 * min_twins_in_a_row + 2) return false;
+  for (const bool is_reversed : {false, true}) {
+    std::vector<Position> before;
+    for (auto j = std::max<std::int64_t>(rows - max_repeated_rows - 2, 0); j < rows; ++j) {
+      const std::int64_t stored = is_reversed ? rows - 1 - j : j;
+      std::vector<Position> row = positions_of({{stored, 0}, {stored + 1, columns}});
+      std::ranges::replace_if(row, std::not_fn(is_usable), Position{NAN, NAN, NAN});
+      if (!before.empty() &&
+          (Line(before, row, 2 * j).runs_back() || Line(before, row, 2 * j + 1).runs_back())) {
+        return true;
+      }
+      before = std::move(row);
+    }
+  }
+  return false;
 }
 
 }  // namespace bw::grids

@@ -10,4 +10,8 @@ namespace bw::grids {
 std::optional<Fold> find_fold(std::int64_t rows, std::int64_t columns,
                               const std::function<std::vector<Position>(const Box&)>& positions_of);
 
+// Whether the grid has even a part of a fold, after its last row or before its first.
+bool has_any_fold(std::int64_t rows, std::int64_t columns,
+                  const std::function<std::vector<Position>(const Box&)>& positions_of);
+
 }  // namespace bw::grids

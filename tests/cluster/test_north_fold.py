@@ -64,6 +64,28 @@ def test_the_arctic_alone_keeps_its_fold(jobs, kind, layout, rows, select):
         assert min(kilometres_between(row, vortex) for row in found) < 6
 
 
+class Part(Murray):
+    def __init__(self, kind, first, columns, reverse):
+        super().__init__(kind, 20)
+        self.first, self.columns, self.reverse = first, columns or self.columns, reverse
+
+    def at(self, i, j):
+        return super().at(i + self.first, self.rows - 1 - j if self.reverse else j)
+
+
+@pytest.mark.sanitized
+@pytest.mark.parametrize("kind, layout", [("nemo-t", "nemo"), ("nemo-f", "nemo"), ("mom", "eastward")])
+@pytest.mark.parametrize("first, columns, reverse, is_refused", [
+    (100, 150, False, True), (200, 200, False, True), (0, None, True, True), (20, 200, False, False)])
+def test_a_fold_that_cannot_be_followed_is_not_quietly_an_edge(jobs, kind, layout, first, columns, reverse, is_refused):
+    words = ("census", *write(jobs, Part(kind, first, columns, reverse), layout, waves), "--land-is-marked -o out.csv",
+             "--threshold=-1e-15", "--components grid" * (layout == "nemo"))
+    if is_refused:
+        job = jobs.start(*words)
+        assert job.wait() == 2 and "--fold-is-edge" in job.stderr, job.stderr
+    assert jobs.start(*words, "--processes 1", "--fold-is-edge" * is_refused).outcome()["eddies"] > 0
+
+
 @pytest.mark.sanitized
 @pytest.mark.parametrize("kind, layout, options, decomposition", [
     ("nemo-t", "nemo", "", "1,2,9,48"), ("nemo-t", "nemo", "--smooth 0", "2,1,2,5"),

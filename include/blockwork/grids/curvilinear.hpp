@@ -71,6 +71,8 @@ class CurvilinearGrid {
   bool periodic() const;  // along its rows
   // Of a tripolar grid. The geometry of its last cells takes in their neighbors across the fold.
   const std::optional<Fold>& fold() const;
+  // Whether it has a fold that fold() cannot give, since columns are lacking or rows are reversed.
+  bool has_fold_as_edge() const;
   bool spherical() const;
 
   // Replaces components that point toward rising columns and rows with new arrays of east and north

@@ -15,7 +15,8 @@ from .._writing import _outputs
 
 OUTPUTS = "output", "labels", "links", "map"
 
-_FLAGS = "append", "zero-is-land", "land-is-marked", "ignore-dates", "ignore-valid-range", "measure-by-index"
+_FLAGS = ("append", "zero-is-land", "land-is-marked", "ignore-dates", "ignore-valid-range", "measure-by-index",
+          "fold-is-edge")
 _CHOICES = {"stagger": "none|after|before", "components": "grid|east|falling-rows|falling-columns",
             "leading": "time|depth"}
 
