@@ -52,6 +52,7 @@ namespace {
 
 using Json = nlohmann::json;
 
+constexpr int job_layout = 1;  // Each release raises it. Until 0.1.0, job.json had none.
 constexpr const char* from_start_mark = "from-start";
 constexpr std::string_view named_job_prefix = "named-job-";
 
@@ -86,7 +87,9 @@ std::string text_of(Json json, int indent) {
 void add_newer_fields(Json& json) {
   Json whole = JobFile();
   whole.update(json);
-  if (!json.at("node").is_null()) (whole["node"] = NodeOptions()).update(json["node"]);
+  for (const char* node : {"node", "first_node"}) {
+    if (json[node].is_object()) (whole[node] = NodeOptions()).update(json[node]);
+  }
   json = std::move(whole);
 }
 
@@ -95,16 +98,9 @@ T parse(const std::string& text, const std::string& source) {
   try {
     Json json = Json::parse(text);
     join_bytes(json);
-    // job.json has no version number, so each earlier layout is known by its fields.
-    const bool is_earlier =
-        json.contains("ordinal") || (json.contains("position") && !json.contains("node_instances"));
+    const bool is_earlier = (json.contains("position") || json.contains("ordinal")) &&
+                            json.value("layout", 0) < job_layout;
     if (is_earlier) add_newer_fields(json);
-    // The last release lacks these, and its jobs must be refused for what they are.
-    for (const char* node : {"node", "first_node"}) {
-      if (!json.contains(node) || !json[node].is_object()) continue;
-      for (const char* field : {"lasting_copy", "private_parent", "began_on_several"})
-        json[node].emplace(field, Json(NodeOptions())[field]);
-    }
     auto parsed = json.get<T>();
     if constexpr (std::is_same_v<T, JobFile>) parsed.is_of_earlier_version = is_earlier;
     return parsed;
@@ -327,9 +323,9 @@ JobFile JobDir::job_from(const std::optional<std::string>& text) const {
   if (!text) throw BadInput(fmt::format("{} holds no job: it has no job.json", path_.string()));
   auto job = parse<JobFile>(*text, file);
   const bool is_a_store = job.node && !job.node->name.empty();  // not `blockwork slurm`'s
-  // Only this version marks its launches. An earlier one takes its job.json for damaged, and
-  // replaces it.
-  if (is_a_store && job.is_of_earlier_version && !marked_instances().empty()) {
+  // A version that lists no launches takes our job.json for damaged, and replaces it.
+  if (is_a_store && job.is_of_earlier_version && job.node_instances.empty() &&
+      !marked_instances().empty()) {
     throw BadInput(
         fmt::format("an earlier version of Blockwork has replaced {}; give that machine's "
                     "`blockwork node` command again",
@@ -343,7 +339,9 @@ JobFile JobDir::job_from(const std::optional<std::string>& text) const {
 
 void JobDir::write(JobFile job) const {
   for (std::string& word : job.command) word = objects::without_signatures(word);
-  replace_file(path_ / "job.json", text_of(job, 2) + '\n', Durable::yes, Readers::as_directory);
+  Json json = job;
+  json["layout"] = job_layout;
+  replace_file(path_ / "job.json", text_of(json, 2) + '\n', Durable::yes, Readers::as_directory);
 }
 
 void JobDir::remove_stores() const {

@@ -313,7 +313,7 @@ def test_a_store_whose_job_file_an_earlier_version_has_replaced_is_still_used(jo
     node.kill()
     file = jobs.folder / "ash/job.json"
     job = json.loads(file.read_text())
-    del job["position"]
+    del job["position"], job["node_instances"], job["layout"]
     file.write_text(json.dumps(job | {"ordinal": 0}))
     (jobs.folder / "gate").touch()
     assert start_node("ash", program, machines=1).outcome()["iterations"] > 1
@@ -324,7 +324,7 @@ def test_a_store_from_before_launches_were_listed_is_refused_and_left_as_it_is(j
     assert start_node("ash", census, machines=1).wait() == 0
     file = jobs.folder / "ash/job.json"
     job = json.loads(file.read_text())
-    del job["node_instances"]
+    del job["node_instances"], job["layout"]
     file.write_text(text := json.dumps(job))
     for mark in jobs.folder.glob("ash/instance-*"):  # such a version left none
         mark.unlink()
@@ -341,7 +341,7 @@ def test_a_job_of_an_earlier_version_is_refused_and_not_waited_for(jobs, start_n
         assert start_node(name, census, machines=1).wait() == 0
         file = jobs.folder / "ash/job.json"
         job = json.loads(file.read_text())
-        del job["position"]
+        del job["position"], job["node_instances"], job["layout"]
         file.write_text(json.dumps(job | {"ordinal": 0}))
         for mark in jobs.folder.glob("ash/instance-*"):  # such a version left none
             mark.unlink()

@@ -415,8 +415,8 @@ def test_a_job_of_an_earlier_version_is_refused_and_left_as_it_is(slurm):
     first = stopped_after_a_commit(slurm)
     file = first.dir / "job.json"
     job = json.loads(file.read_text())
-    del job["position"]
-    file.write_text(text := json.dumps(job | {"ordinal": 0}))
+    del job["layout"]
+    file.write_text(text := json.dumps(job))
     refused = wrap(slurm, "blockwork resume", first.dir)
     (slurm.dir / "gate").touch()
     assert refused.wait() == "FAILED" and "earlier version" in refused.output("err")

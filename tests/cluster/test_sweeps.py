@@ -115,7 +115,7 @@ def test_a_job_of_an_earlier_version_is_refused(jobs, command):
     assert blockwork("drill --processes 1 --dir", jobs.folder / "job").returncode == 0
     file = jobs.folder / "job/job.json"
     job = json.loads(file.read_text())
-    del job["position"]
-    file.write_text(json.dumps(job | {"ordinal": 0}))
+    del job["layout"]  # as in 0.1.0
+    file.write_text(json.dumps(job))
     refused = blockwork(command, jobs.folder / "job")
     assert refused.returncode == 2 and "earlier version" in refused.stderr
