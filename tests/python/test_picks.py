@@ -38,3 +38,18 @@ def test_a_padded_array_is_refused_only_if_its_dates_have_moved(tmp_path, days):
     write(tmp_path / "u.zarr", first_day=2)
     with pytest.raises(bw.BadInput, match="was replaced"):
         bw.compute(padded, processes=1)
+
+
+def test_the_new_date_of_a_lone_snapshot_is_not_looked_for_in_the_padding(tmp_path):
+    def write_day(day):
+        xr.Dataset({"u": (("time", "x"), [[1. + day] * 3])}, {"time": DAYS[day:day + 1]}).to_zarr(store, mode="w")
+
+    store = tmp_path / "u.zarr"
+    write_day(0)
+    opened = xr.open_zarr(store)
+    padded = opened.u.reindex(time=DAYS) * 2
+    xr.testing.assert_equal(bw.compute(padded, processes=1), padded.compute())
+    del opened
+    write_day(1)
+    with pytest.raises(bw.BadInput, match="was replaced"):
+        bw.compute(padded, processes=1)

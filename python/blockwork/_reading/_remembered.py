@@ -113,7 +113,7 @@ def _paths_at_odds(view: View | Picked, ours: Any, dim: str, theirs: Mapping[str
                 yield path
                 continue
             is_here = (lower[axis] <= along) & (along < upper[axis])
-            if may_pad:
+            if may_pad and not (is_exact and (along == along[0]).all()):  # no other date would show a move
                 starts = np.flatnonzero(np.diff(along, prepend=-1, append=-1))  # of the runs of one position
                 own = _keys(theirs[path][indexes[0] + along[0] - lower[axis]:][:1]) if is_here[0] else []
                 starts[0] = next((i for i, key in enumerate(_keys(values[:starts[1]])) if key in own), 0)
