@@ -60,3 +60,5 @@ Its fuzzer made 373,000 runs under ASan and UBSan without a finding.
 ## Wrong guesses
 - We took a missing catalog for a first run. Where names cannot be exchanged, a writer may die with the catalog moved aside, and the next append would have begun a new one at the last snapshot. It now looks for that.
 - We knew an output's version by its stamp. That of a Zarr store in a bucket changes with each object, so a first append failed on seeing its own chunks. A campaign of 64 kills at random moments found it. The root's ETag now counts.
+- We thought it enough that a resume looks for an extended catalog as it starts. An append that published during the resume was then cut back. The look is now repeated on the very output that is about to be replaced.
+- We tied labels to their catalog by its path. Labels of an earlier census to that path passed too. A random number for each census would tell them apart, but would give one census other bytes in each run. So the note has a digest of the first files' sizes and times. A Dataset in memory has no files, and is not covered.

@@ -46,4 +46,6 @@ compared with the step along the line as well as across it.
 
 ## Left
 
-A fold before the first row, as in grids whose rows begin in the north, is still an edge. `swap_ghosts` and `bw.label` do not know of folds.
+A fold that the files have only in part, or before their first row, is not followed. At first it was quietly an edge, which lists an eddy across it twice.
+Following it would need twins that may be absent, in the ghosts, the smoothing and the labelling, for files that we have never met. So the census looks for three twins in a row at either end of the grid, and refuses it unless it has `--fold-is-edge`.
+`swap_ghosts` and `bw.label` do not know of folds.

@@ -5,7 +5,7 @@ the attempts that failed, its test, what a reviewer tried against the fix, and t
 and by how likely a user is to meet it.
 The open ones are the [known issues](../../docs/known-issues.md). `tools/bug_index.py` writes this page.
 
-Of 731 bugs, 725 are fixed and 6 are open.
+Of 732 bugs, 725 are fixed and 7 are open.
 
 ## A replica counts only on evidence, and a job is done only when its own output is published
 
@@ -671,6 +671,7 @@ Of 731 bugs, 725 are fixed and 6 are open.
 
 | bug | kind | rank | state |
 | --- | --- | --- | --- |
+| [A NaN that a function of `apply` puts into a bin is skipped](a-nan-that-a-function-puts-into-a-bin-is-skipped.md) | wrong answer | 3 | open |
 | [A death changes the last digits of sums over an array whose axes were moved](a-death-changes-the-bits-of-a-transposed-state.md) | wrong answer | 1 | fixed |
 | [A generator in `self.rng` gives every worker the same numbers](a-generator-in-an-object-repeats-on-every-worker.md) | wrong answer | 1 | fixed |
 | [A job pairs the north of one field with the south of another](a-job-reads-a-reversed-field-upside-down.md) | wrong answer | 1 | fixed |

@@ -1,5 +1,6 @@
 """bw.apply, against the same function on the whole of its input."""
 
+import contextlib
 import json
 import operator
 import os
@@ -423,6 +424,16 @@ def test_a_group_that_a_gap_has_spoilt_is_not_taken_for_an_empty_one(grouped):
     sst[[0, 7], -1, -1] = np.nan
     with pytest.raises(bw.BadInput, match='combine="nansum"'):
         bw.apply(total, sst, classes, combine="sum", blocks={"time": 43}, processes=2)
+
+
+@pytest.mark.known_issue("a-nan-that-a-function-puts-into-a-bin-is-skipped")
+def test_a_nan_of_the_functions_own_is_not_taken_for_an_empty_bin():
+    def total(a):
+        return a.where(a < 7).groupby_bins(a, [-1, 10]).sum(skipna=False)
+
+    field = xr.DataArray(np.arange(8.), dims="x", name="a")
+    with contextlib.suppress(bw.BadInput):
+        assert bw.apply(total, field, combine="sum", blocks={"x": 8}, processes=1).isnull().all()
 
 
 def test_a_block_of_nothing_but_gaps_is_not_taken_for_empty_bins():
