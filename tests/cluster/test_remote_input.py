@@ -4,6 +4,7 @@ import functools
 import http.server
 import json
 import threading
+import zlib
 
 import netCDF4
 import numpy as np
@@ -25,23 +26,25 @@ FORMATS = {
 FAULTS = dict(slow_down=0.1, reset=0.1, lose_reply=0.05, truncate=0.1, stall=0.02, hang=0.01)
 
 
-def write_zarr(ocean, path, consolidated=True):
-    """Version 2, uncompressed, and without the chunks that are all land."""
+def write_zarr(ocean, path, consolidated=True, field_chunk=CHUNK, is_deflated=False):
+    """Version 2, without the chunks that are all land."""
     documents = {".zgroup": dict(zarr_format=2)}
     arrays = dict(u=(ocean.u, {}), v=(ocean.v, {}), time=(np.arange(len(ocean.u)), dict(units="days since 2001-01-01")),
                   depth=(ocean.depth, dict(units="m")), y=(ocean.y, dict(units=ocean.units[1])),
                   x=(ocean.x, dict(units=ocean.units[0])))
     for name, (values, attributes) in arrays.items():
         is_field = values.ndim == 4
-        chunk, dtype = (CHUNK, "<f4") if is_field else (values.shape, "<f8")
+        chunk, dtype = (field_chunk, "<f4") if is_field else (values.shape, "<f8")
         documents[f"{name}/.zarray"] = dict(zarr_format=2, shape=values.shape, chunks=chunk, dtype=dtype, order="C",
-                                            compressor=None, filters=None, fill_value="NaN")
+                                            compressor=dict(id="zlib", level=1) if is_deflated else None,
+                                            filters=None, fill_value="NaN")
         documents[f"{name}/.zattrs"] = dict(attributes, _ARRAY_DIMENSIONS=ocean.axes if is_field else [name])
         (path / name).mkdir(parents=True)
         for at in np.ndindex(*(length // step for length, step in zip(values.shape, chunk))):
             cells = values[tuple(slice(i * step, (i + 1) * step) for i, step in zip(at, chunk))].astype(dtype)
             if not np.isnan(cells).all():
-                cells.tofile(path / name / ".".join(map(str, at)))
+                stored = zlib.compress(cells.tobytes(), 1) if is_deflated else cells.tobytes()
+                (path / name / ".".join(map(str, at))).write_bytes(stored)
     if consolidated:
         documents[".zmetadata"] = dict(metadata=dict(documents), zarr_consolidated_format=1)
     for key, document in documents.items():
@@ -112,6 +115,16 @@ def test_long_chunks_wait_on_the_disk_and_are_fetched_once(jobs, s3):
     job = jobs.start("census", s3.upload(path), "-o c.csv --processes 2 --window 2 --read-cache 2")
     assert job.outcome()["state"] == "done" and (jobs.folder / "c.csv").read_bytes() == expected
     assert s3.counts()["bytes_down"] < 1.25 * path.stat().st_size + (2 << 20)  # the start samples the first layer
+
+
+@pytest.mark.parametrize("layout", ["--processes 1", "--processes 4", "--machines 2 --processes 2 --window 4"])
+def test_a_cache_that_holds_little_of_what_is_asked_for_gives_the_same_catalog(jobs, s3, layout):
+    """Each chunk is an object of 64 KB, so the backlog fills up. Two machines share their one window."""
+    ocean = swirls((4, 3, 256, 512), 0)
+    path = write_zarr(ocean, jobs.folder / "ocean.zarr", field_chunk=(1, 1, 128, 128), is_deflated=True)
+    expected = census(jobs, path, "--blocks 4,1,3,3", name="local.csv").read_bytes()
+    job = jobs.start("census", s3.upload(path), "-o c.csv --blocks 4,1,3,3 --read-cache 4", layout)
+    assert job.outcome()["state"] == "done" and (jobs.folder / "c.csv").read_bytes() == expected
 
 
 def test_machines_that_wait_for_the_store_commit_and_pass_their_work_on(jobs, s3, local, start_node):

@@ -61,6 +61,17 @@ class ChunkTableTest : public testing::Test {
     table.set_state(loaded, loaded.cells.empty() ? State::absent : State::ready);
     return has(chunk);
   }
+  bool add_to_backlog(std::int64_t chunk, Lifetime lifetime = {}) {
+    table.want(entry(chunk), lifetime);
+    const Priority priority = lifetime.is_distant ? Priority::distant : Priority::ahead;
+    if (!table.make_room_in_backlog(unit, priority)) return false;
+    table.set_state(entry(chunk), State::queued);
+    table.set_state(entry(chunk), State::reading);
+    table.count_in_backlog(entry(chunk), unit);
+    entry(chunk).stored = table.allocate(unit, Priority::ahead);
+    table.set_state(entry(chunk), State::stored);
+    return true;
+  }
   ChunkTable::Entry& entry(std::int64_t chunk) { return *table.find_or_add({7, chunk}); }
   bool has(std::int64_t chunk) { return entry(chunk).state() == State::ready; }
 
@@ -153,6 +164,37 @@ TEST_F(ChunkTableTest, AReplayIsReadAheadThoughItMeetsNoDemand) {
     table.release(entry(chunk), 3, {10, false});
   }
   EXPECT_TRUE(has(28) && has(29));
+}
+
+TEST_F(ChunkTableTest, TheBacklogLeavesRoomForRunningBlocksAndForDecoding) {
+  for (int chunk = 0; chunk < 4; ++chunk)
+    EXPECT_EQ(add_to_backlog(chunk, {.is_distant = true}), chunk < 3);
+  EXPECT_TRUE(add_to_backlog(4));
+  EXPECT_FALSE(add_to_backlog(5));
+  for (int chunk = 10; chunk < 14; ++chunk) {
+    EXPECT_EQ(table.may_decode_ahead(entry(4), unit), chunk < 13);
+    EXPECT_TRUE(load(chunk, Priority::now));
+  }
+}
+
+TEST_F(ChunkTableTest, ADistantChunkIsNotDecodedUntilARunningBlockWantsIt) {
+  ASSERT_TRUE(add_to_backlog(0, {.is_distant = true}));
+  EXPECT_TRUE(table.stored().empty());
+  table.want(entry(0), {});
+  table.want(entry(0), {.is_distant = true});
+  EXPECT_EQ(table.stored().size(), 1U);
+  table.set_state(entry(0), State::decoding);
+  EXPECT_TRUE(table.stored().empty());
+  table.set_state(entry(0), State::stored);
+  EXPECT_EQ(table.stored().size(), 1U);
+}
+
+TEST_F(ChunkTableTest, ChunksOfWindowsThatWentElsewhereLeaveTheBacklog) {
+  for (int chunk = 0; chunk < 3; ++chunk)
+    ASSERT_TRUE(add_to_backlog(chunk, {.last_window = 1, .is_distant = true}));
+  table.slide_to(/*worker=*/1, 5);
+  for (int chunk = 3; chunk < 7; ++chunk)
+    EXPECT_EQ(add_to_backlog(chunk, {.last_window = 6, .is_distant = true}), chunk < 6);
 }
 
 TEST_F(ChunkTableTest, TheIndexIsBounded) {

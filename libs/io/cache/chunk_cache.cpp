@@ -147,6 +147,13 @@ bool ChunkCache::has_met(const Chunk& chunk) {
   return shared_.table.find(key_of(chunk)) != nullptr;
 }
 
+bool ChunkCache::lacks_room_for_cells(const Chunk& chunk) {
+  const Lock lock(shared_.monitor);
+  const Entry* entry = shared_.table.find(key_of(chunk));
+  return entry != nullptr && entry->state() == State::stored && entry->cells.empty() &&
+         !shared_.table.may_decode_ahead(*entry, chunk.decoded_bytes());
+}
+
 std::chrono::nanoseconds ChunkCache::cost_of(const Chunk& chunk) {
   const Lock lock(shared_.monitor);
   const Entry* entry = shared_.table.find(key_of(chunk));
@@ -207,11 +214,11 @@ Cells ChunkCache::try_get(const Chunk& chunk, ByteRange range, std::uint64_t kno
       throw std::runtime_error(text);
     }
     if (fill(lock, *entry, chunk)) return take(lock, *entry, range);
-    shared_.table.set_state(*entry, state == State::deferred ? state : State::absent);
     if (is_room_coming(chunk.decoded_bytes())) {
       shared_.monitor.await_any_change(topic_of(key_of(chunk)));
       return {};
     }
+    if (state == State::stored) shared_.table.set_state(*entry, State::absent);
     count_decoding(*entry, chunk);
   }
   lock.unlock();
@@ -230,21 +237,26 @@ Cells ChunkCache::try_decode(const Chunk& chunk, ByteRange range) {
 bool ChunkCache::decode_next() noexcept {
   Chunk chunk;
   Lock lock(shared_.monitor);
-  Entry* next = next_stored(chunk);
-  if (next == nullptr) return false;
   try {
-    fill(lock, *next, chunk);
-  } catch (const std::exception&) {  // NOLINT(bugprone-empty-catch): whoever views it will throw
+    return std::ranges::any_of(std::array{true, false}, [&](bool of_backlog_too) {
+      Entry* next = next_stored(chunk, of_backlog_too);
+      return next != nullptr && fill(lock, *next, chunk, Priority::ahead);
+    });
+  } catch (const std::exception&) {  // Whoever views it will throw.
+    return true;
   }
-  return true;
 }
 
 // A stored chunk that this process can decode, or null. It cannot decode those of an array that
 // only another worker has opened.
-ChunkCache::Entry* ChunkCache::next_stored(Chunk& chunk) const {
+ChunkCache::Entry* ChunkCache::next_stored(Chunk& chunk, bool of_backlog_too) const {
   for (Entry* entry : shared_.table.stored() | std::views::take(max_searched_chunks)) {
+    if (entry->cells.empty() && !of_backlog_too) continue;
     chunk = {find_array_(entry->key().array), entry->key().index};
-    if (chunk.array) return entry;
+    if (!chunk.array) continue;
+    if (!entry->cells.empty() || shared_.table.may_decode_ahead(*entry, chunk.decoded_bytes()))
+      return entry;
+    of_backlog_too = false;
   }
   return nullptr;
 }
@@ -254,7 +266,8 @@ ChunkCache::Entry* ChunkCache::next_stored(Chunk& chunk) const {
 bool ChunkCache::is_room_coming(std::size_t bytes) const {
   Chunk chunk;
   return shared_.table.can_spill() && bytes <= budget_bytes() &&
-         (shared_.table.has_busy_buffers() || next_stored(chunk) != nullptr);
+         (shared_.table.has_busy_buffers() ||
+          next_stored(chunk, /*of_backlog_too=*/false) != nullptr);
 }
 
 std::uint64_t ChunkCache::arrivals() const { return shared_.monitor.arrivals().count(); }
@@ -269,13 +282,16 @@ void ChunkCache::wake_decoders() {
 }
 
 // Claims the chunk, reads it unless it is stored, and decodes it. If there is no room for its cells
-// it returns false, and still holds the claim and the lock. That cannot happen to a stored chunk,
-// whose room was allocated when it was read.
-bool ChunkCache::fill(Lock& lock, Entry& entry, const Chunk& chunk) {
-  const bool is_stored = entry.state() == State::stored;
+// it gives up the claim and returns false.
+bool ChunkCache::fill(Lock& lock, Entry& entry, const Chunk& chunk, Priority priority) {
+  const State before = entry.state();
+  const bool is_stored = before == State::stored;
   shared_.table.set_state(entry, State::decoding);
-  if (!is_stored) entry.cells = allocate(lock, chunk.decoded_bytes(), Priority::now);
-  if (entry.cells.empty()) return false;
+  if (entry.cells.empty()) entry.cells = allocate(lock, chunk.decoded_bytes(), priority);
+  if (entry.cells.empty()) {
+    shared_.table.set_state(entry, before == State::failed ? State::absent : before);
+    return false;
+  }
   entry.is_compressed = chunk.array->is_compressed();
   count_decoding(entry, chunk);
   lock.unlock();
@@ -418,13 +434,16 @@ ChunkCache::Entry& ChunkCache::claimed(const Chunk& chunk) {
 
 std::vector<Chunk> ChunkCache::read_claimed(std::span<const Chunk> chunks,
                                             Priority priority) noexcept {
+  const Admission admission = admit(chunks, priority);
+  if (admission == Admission::deferred) return {chunks.begin(), chunks.end()};
   enum class Next : std::uint8_t { nothing, defer, read };
   std::vector<Read> all(chunks.size());
   std::vector<Next> next(chunks.size());
   locate_side_by_side(chunks, [&](std::size_t i) {
     Read& read = all[i] = {&chunks[i], &claimed(chunks[i])};
     try {
-      if (!locate_and_allocate(read, priority)) {
+      if (!(admission == Admission::to_backlog ? locate_for_backlog(read, priority)
+                                               : locate_and_allocate(read, priority))) {
         next[i] = Next::defer;
       } else if (read.is_in_page_cache) {
         finish_group({&read, 1}, {});
@@ -460,6 +479,46 @@ std::vector<Chunk> ChunkCache::read_claimed(std::span<const Chunk> chunks,
   }
   read_groups(groups);
   return deferred;
+}
+
+// Far more must be on its way from a store than the cache could hold when decoded. So compressed
+// chunks join the backlog, unless the cache is too small for one. They join it or wait all
+// together, since a part of them would make a short range. See journal/backlog.md.
+ChunkCache::Admission ChunkCache::admit(std::span<const Chunk> chunks, Priority priority) {
+  const auto likely_bytes = [share = stored_share()](const Chunk& chunk) {
+    return static_cast<std::size_t>(share * static_cast<double>(chunk.decoded_bytes()));
+  };
+  ChunkTable& table = shared_.table;
+  const std::size_t limit = table.max_backlog_bytes(Priority::ahead);
+  std::size_t bytes = 0;
+  for (const Chunk& chunk : chunks) {
+    bytes += likely_bytes(chunk);
+    if (!chunk.array->is_remote() || !chunk.array->is_compressed() || bytes > limit / 2 ||
+        std::cmp_greater(chunk.decoded_bytes(), limit / 4)) {
+      return Admission::with_cells;
+    }
+  }
+  const Lock lock(shared_.monitor);
+  const bool has_room = table.make_room_in_backlog(bytes, priority);
+  if (!has_room && priority >= Priority::now) return Admission::with_cells;
+  for (const Chunk& chunk : chunks) {
+    Entry& entry = *table.find(key_of(chunk));
+    has_room ? table.count_in_backlog(entry, likely_bytes(chunk)) : settle(entry, State::deferred);
+  }
+  return has_room ? Admission::to_backlog : Admission::deferred;
+}
+
+bool ChunkCache::locate_for_backlog(Read& read, Priority priority) {
+  Entry& entry = *read.entry;
+  read.location = read.chunk->array->locate(read.chunk->index);
+  if (read.is_direct()) return locate_and_allocate(read, priority);
+  Lock lock(shared_.monitor);
+  entry.is_compressed = true;
+  entry.skipped_codecs = read.location.skipped_codecs;
+  shared_.table.count_in_backlog(entry, read.location.bytes);
+  entry.stored = allocate(lock, read.location.bytes, std::max(priority, Priority::ahead));
+  if (entry.stored.empty()) settle(entry, State::deferred);
+  return !entry.stored.empty();
 }
 
 // Allocates room for both the decoded cells and the stored bytes. Otherwise stored chunks could
@@ -517,9 +576,9 @@ void ChunkCache::read_groups(std::span<const std::span<const Read>> groups) {
     for (const Read& read : group) {
       if (read.location.offset > end)
         ranges.back().outs.emplace_back(gaps.data(), read.location.offset - end);
-      // Stored bytes lie among their cells, so this would hold back a request to a store until all
-      // of those had memory.
-      if (read.is_plain || !read.chunk->array->is_remote())
+      // Where stored bytes lie among their cells, this would hold back a request to a store until
+      // all of those had memory.
+      if (read.is_plain || read.entry->cells.empty() || !read.chunk->array->is_remote())
         huge_pages_.prepare(read.buffer(), shared_.trims);
       ranges.back().outs.push_back(read.buffer());
       end = read.location.offset + read.location.bytes;

@@ -43,6 +43,8 @@ class ChunkCache {
   std::shared_ptr<const StoredArray> find_array(std::uint64_t id) const { return find_array_(id); }
   State state(const Chunk& chunk);
   bool has_met(const Chunk& chunk);  // whether a block has wanted it, as far as it remembers
+  bool lacks_room_for_cells(
+      const Chunk& chunk);  // whether it is stored, and no decoder may take it
   std::chrono::nanoseconds cost_of(const Chunk& chunk);  // of reading and decoding it the last time
 
   // Says that the chunk will be used, and queues it for reading if it is absent and `queue` is set.
@@ -99,17 +101,20 @@ class ChunkCache {
   using Lock = std::unique_lock<SharedMonitor>;
   struct Shared;
   struct Read;
+  enum class Admission : std::uint8_t { with_cells, to_backlog, deferred };
 
   Cells take(Lock& lock, Entry& entry, ByteRange range);
   Cells read_spilled(Lock& lock, Entry& entry, ByteRange range);
   Buffer allocate(Lock& lock, std::size_t bytes, Priority priority);
-  bool fill(Lock& lock, Entry& entry, const Chunk& chunk);
+  bool fill(Lock& lock, Entry& entry, const Chunk& chunk, Priority priority = Priority::now);
   void count_decoding(Entry& entry, const Chunk& chunk);
-  Entry* next_stored(Chunk& chunk) const;
+  Entry* next_stored(Chunk& chunk, bool of_backlog_too) const;
   bool is_room_coming(std::size_t bytes) const;
   Entry& claimed(const Chunk& chunk);
   void settle(Entry& entry, State state);
   void fail(Entry& entry, const std::exception_ptr& error);
+  Admission admit(std::span<const Chunk> chunks, Priority priority);
+  bool locate_for_backlog(Read& read, Priority priority);
   bool locate_and_allocate(Read& read, Priority priority);
   void load_directly(const Read& read);
   void read_groups(std::span<const std::span<const Read>> groups);

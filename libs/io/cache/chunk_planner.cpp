@@ -68,7 +68,8 @@ Lifetime ChunkPlanner::lifetime(const ChunkPart& part, bool is_whole_step) const
   // What is read ahead for a window that is then dealt elsewhere must not stay for ever.
   if (!known_) {
     const BlockMap map(variable_.shape, worker_->decomposition());
-    return {map.last_window(chunk), map.first_window(chunk) < map.last_window(chunk)};
+    return {map.last_window(chunk), map.first_window(chunk) < map.last_window(chunk),
+            /*is_distant=*/worker_->slides()};
   }
   const std::int64_t last_window = known_->map.last_window(chunk);
   const bool comes_back =

@@ -233,9 +233,10 @@ void ChunkReader::request(ChunkPlanner& planner, std::span<Pending> parts, Need 
     const bool is_own =
         need == Need::now && part.chunk.array->is_remote() && !read_ahead_.is_available();
     const bool is_queued = queue && !is_cached && (is_own || read_ahead_.is_available());
-    const State state =
-        cache_.want(part.chunk, planner.lifetime(part, need == Need::later), is_queued);
+    const Lifetime lifetime = planner.lifetime(part, need == Need::later);
+    const State state = cache_.want(part.chunk, lifetime, is_queued);
     if (state == State::queued) (is_own ? own : coming).push_back(part.chunk);
+    if (part.chunk.array->is_remote() && !lifetime.is_long && slides_on_one_core()) continue;
     if (part.chunk.array->is_compressed()) decoders_.start();
   }
   read_ahead_.add(std::move(coming), need);
@@ -243,12 +244,16 @@ void ChunkReader::request(ChunkPlanner& planner, std::span<Pending> parts, Need 
   read_ahead_.read_now(std::move(own));
 }
 
+bool ChunkReader::slides_on_one_core() const {
+  return worker_ != nullptr && worker_->slides() && worker_->spare_cores() <= 0;
+}
+
 // A worker that has one core, and a window to itself, gains nothing by decoding early. If it
 // decodes each chunk when a block first needs it, a few buffers serve for all. Should a distant
 // window go to several workers, its blocks will ask again. See journal/stored-bytes-to-rows.md.
 bool ChunkReader::is_decoded_on_demand(const ChunkPlanner& planner, const ChunkPart& part,
                                        Need need) const {
-  if (worker_ == nullptr || !worker_->slides() || worker_->spare_cores() > 0) return false;
+  if (!slides_on_one_core()) return false;
   const StoredArray& array = *part.chunk.array;
   if (!array.is_compressed() || array.decoded_bytes() < min_on_demand_bytes) return false;
   if (array.is_remote() || !LocalFile::are_all_on_own_disks()) return false;

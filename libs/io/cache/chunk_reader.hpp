@@ -66,6 +66,7 @@ class ChunkReader final : public detail::InputService {
   bool may_use_network() const;
   void prefetch(ChunkPlanner& planner, const std::vector<ChunkPart>& parts);
   void request(ChunkPlanner& planner, std::span<Pending> parts, ReadAhead::Need need, bool queue);
+  bool slides_on_one_core() const;
   bool is_decoded_on_demand(const ChunkPlanner& planner, const ChunkPart& part,
                             ReadAhead::Need need) const;
   bool leave_to_peer(ChunkPlanner& planner, Pending& pending, ReadAhead::Need need);

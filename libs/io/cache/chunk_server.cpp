@@ -86,26 +86,31 @@ bool ChunkServer::step() {
 bool ChunkServer::try_answer(const Request& request, bool& has_decoded) {
   const State state = cache_.state(request.chunk);
   if (state == State::queued || state == State::reading || state == State::decoding) return false;
-  if (state == State::stored && (decoders_.are_running() || std::exchange(has_decoded, true))) {
+  // No decoder is bound to take a chunk of the backlog.
+  const bool may_lack_cells = state == State::stored && request.chunk.array->is_remote();
+  if (state == State::stored && !may_lack_cells &&
+      (decoders_.are_running() || std::exchange(has_decoded, true))) {
     return false;
   }
-  const bool lacked_room = state == State::deferred || state == State::absent;
+  const bool lacked_room = state == State::deferred || state == State::absent ||
+                           (may_lack_cells && cache_.lacks_room_for_cells(request.chunk));
+  const bool needs_room = lacked_room || may_lack_cells;
   if (lacked_room && !request.wanted.is_awaited) {
     worker_.send(request.from, to_bytes(ChunkMessage(CellsDeferred{request.wanted.serial})), {});
     return true;
   }
-  if (lacked_room && has_decoded) return false;
+  if (needs_room && has_decoded) return false;
 
   const ByteRange range = range_of(request.wanted, *request.chunk.array);
   Cells cells;
   try {
-    cells = lacked_room ? cache_.try_get(request.chunk, range, cache_.version())
-                        : cache_.try_decode(request.chunk, range);
+    cells = needs_room ? cache_.try_get(request.chunk, range, cache_.version())
+                       : cache_.try_decode(request.chunk, range);
     // Try again later if room is being made, or another worker has just taken up the chunk.
-    if (!cells && (lacked_room || cache_.state(request.chunk) != state)) return false;
+    if (!cells && (needs_room || cache_.state(request.chunk) != state)) return false;
   } catch (const std::exception&) {  // NOLINT(bugprone-empty-catch): the asker will meet it
   }
-  has_decoded = has_decoded || lacked_room;
+  has_decoded = has_decoded || needs_room;
   answer(request, cells);
   return true;
 }

@@ -25,11 +25,10 @@ bool may_follow(State before, State after) {
       return before == State::absent || before == State::deferred;
     case State::reading:
       return before == State::queued || before == State::deferred;
-    case State::stored:
-      return before == State::reading;
     case State::decoding:
       return before == State::absent || before == State::deferred || before == State::stored ||
              before == State::failed;
+    case State::stored:
     case State::ready:
     case State::failed:
       return is_claimed(before);
@@ -46,8 +45,8 @@ bool holds_the_right_buffers(const ChunkTable::Entry& entry) {
   const State state = entry.state();
   const bool is_on_disk = entry.place_on_disk().chunk_bytes > 0;
   if (is_claimed(state)) return !is_on_disk;
-  return (entry.stored.empty() || state == State::stored) &&
-         entry.cells.empty() == (state != State::stored && state != State::ready) &&
+  if (state == State::stored) return !is_on_disk && !(entry.stored.empty() && entry.cells.empty());
+  return entry.stored.empty() && entry.cells.empty() == (state != State::ready) &&
          is_on_disk == (state == State::spilled);
 }
 
@@ -95,14 +94,47 @@ void ChunkTable::set_state(Entry& entry, State state) {
       state == State::absent || state == State::deferred || state == State::failed;
   if (is_empty || state == State::ready || entry.state_ == State::failed) {
     arena_.free(std::exchange(entry.stored, {}));
+    count_in_backlog(entry, 0);
   }
   if (is_empty || state == State::spilled) arena_.free(std::exchange(entry.cells, {}));
   if (is_empty) free_place_on_disk(entry);
-  if (entry.state_ == State::stored) stored_.erase(entry.place_among_stored_);
-  if (state == State::stored) entry.place_among_stored_ = stored_.insert(stored_.end(), &entry);
   entry.state_ = state;
   BW_REQUIRE(holds_the_right_buffers(entry));
+  list_if_stored(entry);
   requeue(entry);
+}
+
+void ChunkTable::list_if_stored(Entry& entry) {
+  const bool belongs = entry.state_ == State::stored &&
+                       (!entry.cells.empty() || !entry.is_distant_ || entry.is_long_lived_);
+  auto& place = entry.place_among_stored_;
+  if (belongs && !place) place = stored_.insert(stored_.end(), &entry);
+  if (belongs || !place) return;
+  stored_.erase(*place);
+  place.reset();
+}
+
+std::size_t ChunkTable::max_backlog_bytes(Priority priority) const {
+  return arena_.capacity() / 8 * (priority == Priority::distant ? 3 : 4);
+}
+
+bool ChunkTable::make_room_in_backlog(std::size_t bytes, Priority priority) {
+  while (backlog_bytes_ + bytes > max_backlog_bytes(priority)) {
+    Entry* victim = oldest_finished();
+    if (victim == nullptr) return false;
+    set_state(*victim, State::absent);
+  }
+  return true;
+}
+
+void ChunkTable::count_in_backlog(Entry& entry, std::size_t bytes) {
+  backlog_bytes_ = backlog_bytes_ + bytes - std::exchange(entry.backlog_bytes_, bytes);
+}
+
+bool ChunkTable::may_decode_ahead(const Entry& entry, std::size_t bytes) const {
+  return may_wait_on_disk(entry) ||
+         arena_.allocated_bytes() + bytes + max_backlog_bytes(Priority::ahead) <=
+             max_bytes(Priority::ahead) + backlog_bytes_;
 }
 
 std::size_t ChunkTable::max_bytes(Priority priority) const {
@@ -209,6 +241,8 @@ void ChunkTable::want(Entry& entry, Lifetime lifetime) {
   // A block that is being replayed wants chunks of a window that the others have left.
   entry.last_window_ = std::max(lifetime.last_window, window_);
   entry.is_long_lived_ = entry.is_long_lived_ || lifetime.is_long;
+  entry.is_distant_ = lifetime.is_distant && (entry.is_distant_ || entry.state_ == State::absent);
+  list_if_stored(entry);
   requeue(entry);
 }
 

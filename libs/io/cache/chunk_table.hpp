@@ -30,7 +30,8 @@ struct Demand {
 // How long a chunk will be needed.
 struct Lifetime {
   std::int64_t last_window = INT64_MAX;  // that has cells of it
-  bool is_long = false;  // blocks will come back to it in later steps, for other cells
+  bool is_long = false;     // blocks will come back to it in later steps, for other cells
+  bool is_distant = false;  // it is wanted for blocks that have not begun
 };
 
 // Which chunks a machine has, and which of them give way to new ones. It lies in memory that the
@@ -41,6 +42,10 @@ class ChunkTable {
   // thread has claimed a chunk that is being read or decoded, and the others wait for it. They also
   // wait for one that is queued, but not for one that is deferred: that is read ahead only if room
   // is found for it. A chunk that is ready may be spilled to the disk.
+  //
+  // A chunk that is read ahead gets the room for its cells at once, unless it joins the *backlog*:
+  // the chunks that hold only their stored bytes. One of those goes back from decoding to stored if
+  // there is no room for its cells.
   enum class State : std::uint8_t {
     absent,
     deferred,
@@ -88,6 +93,8 @@ class ChunkTable {
     std::int64_t last_window_ = INT64_MAX;
     bool is_lost_ = false;
     bool is_long_lived_ = false;
+    bool is_distant_ = false;
+    std::size_t backlog_bytes_ = 0;
     SpilledChunks::Place place_on_disk_;  // of no bytes if it has none
     bool is_finished_ = false;
     bool is_reused_ = false;
@@ -95,7 +102,7 @@ class ChunkTable {
     std::uint32_t finished_in_epoch_ = 0;
     Queue* queue_ = nullptr;  // null while it is pinned
     Queue::iterator place_;
-    Queue::iterator place_among_stored_;
+    std::optional<Queue::iterator> place_among_stored_;
   };
 
   static constexpr std::size_t max_entries = 1 << 17;
@@ -132,7 +139,16 @@ class ChunkTable {
   // The pinned chunk's copy on the disk is damaged. After any failure, nothing more is spilled.
   void lose_spilled(Entry& entry);
 
-  // The chunks that wait to be decoded, in the order in which they were read.
+  // The backlog is bounded so that there is always room in which to decode it.
+  std::size_t max_backlog_bytes(Priority priority) const;
+  bool make_room_in_backlog(std::size_t bytes, Priority priority);  // by evicting finished chunks
+  // The claimed chunk counts for so much of the backlog until it gives up its stored bytes.
+  void count_in_backlog(Entry& entry, std::size_t bytes);
+  // Whether a chunk of the backlog may take so much for its cells before a block asks for them.
+  bool may_decode_ahead(const Entry& entry, std::size_t bytes) const;
+
+  // The chunks that wait to be decoded, in the order in which they were read. Those of the backlog
+  // are left out while they are distant, unless they have a long lifetime.
   const auto& stored() const { return stored_; }
 
   void pin(Entry& entry);
@@ -157,6 +173,7 @@ class ChunkTable {
  private:
   Entry::Queue& queue_for(const Entry& entry);
   void requeue(Entry& entry);
+  void list_if_stored(Entry& entry);
   bool is_finished(const Entry& entry) const;
   Entry* oldest_finished() const;
   Entry* oldest_replayed() const;
@@ -167,6 +184,7 @@ class ChunkTable {
   BufferArena arena_;
   RangeAllocator disk_;
   bool has_disk_failed_ = false;
+  std::size_t backlog_bytes_ = 0;
   std::uint32_t spills_ = 0;
   std::uint32_t unfinished_spills_ = 0;
   PoolMap<ChunkKey, Entry> entries_;

@@ -1,0 +1,1 @@
+# Keeping a store's chunks compressed until they are needed
