@@ -12,6 +12,7 @@ constexpr std::int64_t max_lanes_for_a_segment = 4;
 constexpr std::int64_t max_segment_windows = 256;
 // A machine is dealt at most this many segments for each lane at once, to reach the next cut.
 constexpr std::int64_t max_segments_to_a_cut = 32;
+constexpr double noise_of_estimates = 1.05;
 
 std::int64_t machines_per_window(const ClusterSnapshot& cluster, Hands& hands) {
   return std::min<std::int64_t>(cluster.plan.slide->hints.machines_per_window,
@@ -58,8 +59,10 @@ class NewSegments {
   void fill_idle_lanes() {
     std::vector<Hand*> takers;
     std::int64_t lanes = 0;
+    const Seconds limit = time_for_last_windows() * noise_of_estimates + Timeouts::status_interval;
     for (Hand& hand : hands_.all()) {
       if (hand.idle_lanes() == 0 || !(hand.has_room() || table_.open().empty())) continue;
+      if ((hand.is_idle() ? hand.window_time / hand.cores : hand.turn()) > limit) continue;
       takers.push_back(&hand);
       lanes += hand.idle_lanes();
     }
@@ -82,6 +85,22 @@ class NewSegments {
 
  private:
   std::int64_t undealt() const { return cluster_.plan.decomposition.window_count() - table_.end(); }
+
+  // When the undealt windows could all be computed, if each went to the lane that would be first to
+  // finish it. That is often a fast lane which is still busy, and not a slow one which is idle.
+  // It is infinite until there is a lane for each of them.
+  Seconds time_for_last_windows() const {
+    std::vector<Seconds> times;
+    for (const Hand& hand : hands_.all()) {
+      if (hand.is_in_team || !hand.has_room() || hand.windows_timed == 0) continue;
+      const std::int64_t queued = std::max<std::int64_t>(hand.uncomputed - hand.lanes, 0);
+      times.insert(times.end(), std::max<std::int64_t>(hand.idle_lanes(), 1),
+                   hand.free_in + hand.time_for(queued + 1));
+    }
+    if (undealt() == 0 || undealt() > std::ssize(times)) return Seconds(INFINITY);
+    std::ranges::nth_element(times, times.begin() + undealt() - 1);
+    return times[undealt() - 1];
+  }
 
   std::int64_t share_of(const Hand& hand) const {
     constexpr double rounding_error = 1e-6;
@@ -163,11 +182,11 @@ std::int64_t deal_lost_segments(const ClusterSnapshot& cluster, const SegmentTab
     // A machine works on its lowest windows first, so this goes ahead of whatever it has queued.
     const auto done_after = [](const Hand* hand) { return hand->free_in + hand->turn(); };
     Hand* best = nullptr;
-    for (Hand& hand : hands.all()) {
+    hands.for_each([&](Hand& hand) {
       const bool has_room = hand.has_room() && hand.uncomputed < 2 * wanted_in_hand(cluster, hand);
-      if (hand.is_in_team || !(has_room || is_lowest)) continue;
+      if (hand.is_in_team || !(has_room || is_lowest)) return;
       if (best == nullptr || done_after(&hand) < done_after(best)) best = &hand;
-    }
+    });
     if (best == nullptr) break;
     hands.deal(first, segment.end, best);
     best->free_in += best->window_time * (segment.end - first) / best->cores;

@@ -24,29 +24,34 @@ Hands::Hands(const ClusterSnapshot& cluster, SegmentTable& table, const Burdens&
   for (const Capacity one : capacities(cluster, cluster.view, cluster.record.health, burdens)) {
     const Member& member = cluster.view.member(one.machine);
     const PeerState* peer = cluster.replicas.peer(one.machine);
-    if (one.speed == 0 || !answers(one.machine) || !cluster.may_work(one.machine)) continue;
+    if (!answers(one.machine) || !cluster.may_work(one.machine)) continue;
+    const bool has_role =
+        member.node.instance == cluster.view.coordinator.instance ||
+        (!burdens.output_replicas.empty() && burdens.output_replicas.front() == one.machine);
+    if (one.speed == 0 && has_role) continue;
     const Heartbeat& heartbeat = *peer->heartbeat;
     if (heartbeat.incarnation != member.worker_group.incarnation || heartbeat.progress.failure)
       continue;
     const std::int64_t cores = usable_cores(member.worker_group);
-    hands_.push_back({.machine = one.machine,
-                      .cores = cores,
-                      .lanes = count_lanes(cluster.plan, cores),
-                      .window_time = Seconds(heartbeat.slide.window_seconds),
-                      .windows_timed = heartbeat.slide.windows_timed,
-                      .is_full = heartbeat.slide.is_full});
-    if (heartbeat.slide.window_seconds > 0) times.push_back(hands_.back().window_time);
+    std::vector<Hand>& kind = one.speed > 0 ? hands_ : standbys_;
+    kind.push_back({.machine = one.machine,
+                    .cores = cores,
+                    .lanes = count_lanes(cluster.plan, cores),
+                    .window_time = Seconds(heartbeat.slide.window_seconds),
+                    .windows_timed = heartbeat.slide.windows_timed,
+                    .is_full = heartbeat.slide.is_full});
+    if (heartbeat.slide.window_seconds > 0) times.push_back(kind.back().window_time);
   }
   if (!times.empty()) {
     const auto median = times.begin() + (std::ssize(times) - 1) / 2;
     std::ranges::nth_element(times, median);
     typical_ = *median;
   }
-  double rate = 0;
-  for (Hand& hand : hands_) {
+  for_each([&](Hand& hand) {
     if (hand.window_time == Seconds()) hand.window_time = typical_.value_or(1min);
-    rate += hand.rate();
-  }
+  });
+  double rate = 0;
+  for (const Hand& hand : hands_) rate += hand.rate();
 
   std::int64_t left = cluster.plan.decomposition.window_count() - table.end();
   for (const auto& [first, segment] : table.open()) {
@@ -58,9 +63,9 @@ Hands::Hands(const ClusterSnapshot& cluster, SegmentTable& table, const Burdens&
     left += uncomputed;
   }
   for (const SegmentTable::Attempt* reserve : table.reserves()) count_in_hand(*reserve);
-  for (Hand& hand : hands_) {
+  for_each([](Hand& hand) {
     if (hand.idle_lanes() > 0 || hand.free_in == Seconds::max()) hand.free_in = {};
-  }
+  });
   if (rate > 0) seconds_left_ = static_cast<double>(left) / rate;
 }
 
@@ -79,8 +84,11 @@ void Hands::count_in_hand(const SegmentTable::Attempt& attempt) {
 }
 
 Hand* Hands::find(MachineId machine) {
-  const auto hand = std::ranges::lower_bound(hands_, machine, {}, &Hand::machine);
-  return hand != hands_.end() && hand->machine == machine ? &*hand : nullptr;
+  for (std::vector<Hand>* kind : {&hands_, &standbys_}) {
+    const auto hand = std::ranges::lower_bound(*kind, machine, {}, &Hand::machine);
+    if (hand != kind->end() && hand->machine == machine) return &*hand;
+  }
+  return nullptr;
 }
 
 std::vector<Hand*> Hands::idle(bool needs_room) {

@@ -34,6 +34,12 @@ class Hands {
   Hands(const ClusterSnapshot& cluster, SegmentTable& table, const Burdens& burdens);
 
   std::vector<Hand>& all() { return hands_; }
+  // Also visits the standbys, which are kept idle only to succeed the coordinator or the writer.
+  // They are dealt nothing but lost segments, which they can begin at once.
+  void for_each(const auto& visit) {
+    std::ranges::for_each(hands_, visit);
+    std::ranges::for_each(standbys_, visit);
+  }
   Hand* find(MachineId machine);
   std::vector<Hand*> idle(bool needs_room);  // the fastest first
   // That of the median machine, or nothing before any window has been computed.
@@ -53,7 +59,8 @@ class Hands {
 
   const ClusterSnapshot& cluster_;
   SegmentTable& table_;
-  std::vector<Hand> hands_;  // by rising id
+  std::vector<Hand> hands_;  // Both are by rising id.
+  std::vector<Hand> standbys_;
   std::optional<Seconds> typical_;
   double seconds_left_ = 0;  // of the job
 };

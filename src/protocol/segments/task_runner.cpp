@@ -65,15 +65,20 @@ TaskRunner::Handle TaskRunner::run(ShortTask task, Done done) {
   return slot ? start({{next_id(), std::move(task)}, {*slot}, std::move(done)}) : nullptr;
 }
 
-// If all workers compute, they take turns.
-std::optional<std::uint16_t> TaskRunner::slot_for_short_task() const {
+std::optional<std::uint16_t> TaskRunner::idle_slot() const {
   const auto idle = std::ranges::find_if(slots_, &Slot::is_idle);
-  if (idle != slots_.end()) return idle - slots_.begin();
+  return idle != slots_.end() ? std::optional<std::uint16_t>(idle - slots_.begin()) : std::nullopt;
+}
+
+// If all cores are busy, the workers that compute take turns. An idle one would get only half of a
+// core for the task, and would have to touch fresh memory.
+std::optional<std::uint16_t> TaskRunner::slot_for_short_task() const {
+  if (free_cores() > 0) return idle_slot();
   for (std::size_t i = 0; i < slots_.size(); ++i) {
     const std::size_t slot = (serial_ + i) % slots_.size();
-    if (!slots_[slot].runs) return slot;
+    if (slots_[slot].computes && !slots_[slot].runs) return slot;
   }
-  return std::nullopt;
+  return idle_slot();
 }
 
 TaskRunner::Handle TaskRunner::start(Running running, Handle handle) {
@@ -112,8 +117,9 @@ void TaskRunner::move_held_up_tasks() {
     if (!slot.computes || !slot.runs) continue;
     Running& running = running_.at(*slot.runs);
     if (!running.done || context_.now - running.began_at < Timeouts::slow_callback) continue;
-    if (std::ranges::none_of(slots_, &Slot::is_idle)) return;
-    start({{next_id(), running.task.what}, {*slot_for_short_task()}, std::move(running.done)},
+    const std::optional<std::uint16_t> idle = idle_slot();
+    if (!idle) return;
+    start({{next_id(), running.task.what}, {*idle}, std::move(running.done)},
           running.handle.lock());
     cancel(running);
   }

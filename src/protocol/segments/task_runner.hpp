@@ -63,6 +63,7 @@ class TaskRunner {
   Handle start(Running running, Handle handle = std::make_shared<char>());
   void cancel(Running& running);
   void move_held_up_tasks();
+  std::optional<std::uint16_t> idle_slot() const;
   std::optional<std::uint16_t> slot_for_short_task() const;
   void measure(const Running& running, float seconds);
 
