@@ -18,6 +18,19 @@ bool Hand::has_room() const {
   return !is_full && open < max_open_segments + more_for_each_lane * lanes;
 }
 
+Seconds time_as_team(std::span<Hand* const> team, std::int64_t blocks) {
+  std::int64_t cores = 0;
+  for (const Hand* hand : team) cores += hand->cores;
+  const Hand* slowest = std::ranges::max(team, {}, &Hand::window_time);
+  return slowest->window_time / std::min(cores, blocks) +
+         Timeouts::team_cost(slowest->time_alone());
+}
+
+bool does_team_pay(std::span<Hand* const> team, std::int64_t blocks) {
+  constexpr double min_speedup = 1.4;
+  return time_as_team(team, blocks) * min_speedup < team.front()->time_alone();
+}
+
 Hands::Hands(const ClusterSnapshot& cluster, SegmentTable& table, const Burdens& burdens)
     : cluster_(cluster), table_(table) {
   std::vector<Seconds> times;

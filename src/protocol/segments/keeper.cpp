@@ -314,6 +314,7 @@ bool is_news(const SlideReport& now, const SlideReport& before, const Settings& 
   using Stage = AttemptReport::Stage;
   if (now.checked_through != before.checked_through) return true;
   const bool has_queue = std::ranges::count(now.attempts, Stage::queued, &AttemptReport::stage) > 0;
+  if (!has_queue && now.listed_through != before.listed_through) return true;
   const Stage least = settings.has_relays() && has_queue ? Stage::finished : Stage::computed;
   return std::ranges::any_of(now.attempts, [&](const AttemptReport& one) {
     if (one.stage < least) return false;

@@ -61,7 +61,11 @@ TaskRunner::Handle TaskRunner::compute_in_team(const DealtAttempt& attempt, Done
 }
 
 TaskRunner::Handle TaskRunner::run(ShortTask task, Done done) {
-  const std::optional<std::uint16_t> slot = slot_for_short_task();
+  // A fold needs little memory, so it leaves the workers that compute free for joins.
+  const bool has_spare_worker = std::ssize(slots_) > cores_ && slots_.back().is_idle();
+  const std::optional<std::uint16_t> slot =
+      has_spare_worker && std::holds_alternative<task::Fold>(task) ? slots_.size() - 1
+                                                                   : slot_for_short_task();
   return slot ? start({{next_id(), std::move(task)}, {*slot}, std::move(done)}) : nullptr;
 }
 

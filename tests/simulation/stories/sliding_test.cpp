@@ -26,8 +26,10 @@ Scenario long_record(std::uint32_t machines, std::int64_t windows, Duration wind
 }
 
 struct Story : Observer {
-  explicit Story(const Scenario& scenario) : run(scenario, false) {
+  explicit Story(const Scenario& scenario, void (*prepare)(World&) = nullptr)
+      : run(scenario, false) {
     run.world().add_observer(*this);
+    if (prepare != nullptr) prepare(run.world());
     result = run.finish();
     EXPECT_FALSE(result.violation) << result.violation->text;
     fmt::print("{:.2f} s, {:.1f} windows loaded, {} commits\n", took().count(), windows_loaded(),
@@ -212,8 +214,9 @@ TEST(Sliding, MachinesTakeWholeChunks) {
   EXPECT_LE(readers.chunks.size(), 88);
 }
 
-Scenario on_small_machines(std::uint32_t machines, std::int64_t windows) {
-  Scenario scenario = long_record(machines, windows, 3s);
+Scenario on_small_machines(std::uint32_t machines, std::int64_t windows,
+                           Duration window_time = 3s) {
+  Scenario scenario = long_record(machines, windows, window_time);
   scenario.hardware.costs = Costs::of_small_machines();
   scenario.hardware.peers = 32;
   return scenario;
@@ -225,6 +228,43 @@ TEST(Scale, SlidingOn256Machines) {
 
 TEST(Scale, SlidingOn997MachinesDoesNotTakeTwoTurns) {
   EXPECT_LT(Story(on_small_machines(997, 1024)).took(), 5500ms);
+}
+
+// As on our virtual machines, the logarithm of a window's time has a deviation of 0.24. Half of its
+// variance lasts, and the rest changes every 2 s.
+void make_uneven(World& world) {
+  const auto noise = [&] {
+    double sum = 0;
+    for (int i = 0; i < 12; ++i) sum += Seconds(world.random.between(0s, 1s)).count() - 0.5;
+    return 0.2 * sum;
+  };
+  for (Machine& machine : world.machines) {
+    const double lasting = noise();
+    for (Duration at = 0s; at < 16s; at += 2s)
+      world.timeline.after(at,
+                           [&machine, pace = std::exp(lasting + noise())] { machine.pace = pace; });
+  }
+}
+
+// Machine 2 needs 4 s for its first window, so a second one in its queue would be done after 8.
+TEST(Sliding, AShortJobQueuesNothingBehindALongWindow) {
+  Story story(long_record(8, 40, 1s), [](World& world) { world.machines[2].pace = 4; });
+  EXPECT_LT(story.accepted_at.at(20), 5s);
+}
+
+TEST(Sliding, AStandbyBeginsALostWindowAtOnce) {
+  Scenario scenario = long_record(64, 300, 4s);
+  scenario.faults = {{.kind = "fail-silent", .wait = 300ms, .machine = 7}};
+  EXPECT_LT(Story(scenario).accepted_at.at(50), 6500ms);
+}
+
+TEST(Scale, SlidingOnUnevenMachinesKeepsAWriterBusy) {
+  Scenario scenario = on_small_machines(256, 1024, 1500ms);
+  scenario.faults = {{.kind = "fail-silent", .wait = 4500ms, .machine = 7}};
+  Story story(scenario, make_uneven);
+  EXPECT_LT(story.took(), 9s);
+  for (std::size_t window = 250; window < story.accepted_at.size(); ++window)
+    ASSERT_LT(story.accepted_at[window], 4500ms + window * 8ms) << window;
 }
 
 TEST(Scale, TheDealerOf1000MachinesKeepsUpAndCanDie) {
