@@ -12,6 +12,7 @@ constexpr std::int64_t max_lanes_for_a_segment = 4;
 constexpr std::int64_t max_segment_windows = 256;
 // A machine is dealt at most this many segments for each lane at once, to reach the next cut.
 constexpr std::int64_t max_segments_to_a_cut = 32;
+constexpr std::int64_t turns_without_queues = 4;
 
 std::int64_t machines_per_window(const ClusterSnapshot& cluster, Hands& hands) {
   return std::min<std::int64_t>(cluster.plan.slide->hints.machines_per_window,
@@ -42,11 +43,10 @@ class NewSegments {
     const std::vector<Hand*> idle = hands_.idle(/*needs_room=*/!table_.open().empty());
     const std::int64_t least = machines_per_window(cluster_, hands_);
     for (std::span rest(idle); undealt() > 0 && !rest.empty() && std::ssize(rest) >= least;) {
-      const bool is_long =
-          rest.front()->window_time / rest.front()->cores > Timeouts::team_cost * 2;
       const std::int64_t spare =
           std::min<std::int64_t>(std::ssize(rest) / undealt(), cluster_.block_count());
-      const std::int64_t size = std::max(least, is_long ? spare : 1);
+      const bool pays = spare > 1 && does_team_pay(rest.first(spare), cluster_.block_count());
+      const std::int64_t size = std::max(least, pays ? spare : 1);
       if (size < 2) return;
       const std::int64_t first = table_.end();
       table_.add_segment(first + 1);
@@ -72,8 +72,18 @@ class NewSegments {
   }
 
   // The last windows are in nobody's queue. They go to whoever is idle first.
+  //
+  // If windows are long and nothing is read ahead, a queue saves only a round trip for each. But a
+  // slow machine's queue holds up the output for a whole further turn, which only a long job makes
+  // up for. So such a job has no queues in its last few turns.
   void fill_queues() {
+    std::int64_t lanes = 0;
+    for (const Hand& hand : hands_.all()) lanes += hand.lanes;
+    const detail::Slide& slide = *cluster_.plan.slide;
+    const bool needs_queues = slide.look_ahead || slide.hints.windows_ahead > 0 ||
+                              hands_.all().size() == 1 || undealt() > turns_without_queues * lanes;
     for (Hand& hand : hands_.all()) {
+      if (!needs_queues && hand.turn() > Timeouts::long_window) continue;
       const std::int64_t lacking = wanted_in_hand(cluster_, hand) - hand.uncomputed;
       if (lacking > 0 && hand.has_room() && !hand.is_in_team)
         deal_run(hand, std::min(std::max(lacking, hand.lanes), share_of(hand)));
@@ -163,11 +173,11 @@ std::int64_t deal_lost_segments(const ClusterSnapshot& cluster, const SegmentTab
     // A machine works on its lowest windows first, so this goes ahead of whatever it has queued.
     const auto done_after = [](const Hand* hand) { return hand->free_in + hand->turn(); };
     Hand* best = nullptr;
-    for (Hand& hand : hands.all()) {
+    hands.for_each([&](Hand& hand) {
       const bool has_room = hand.has_room() && hand.uncomputed < 2 * wanted_in_hand(cluster, hand);
-      if (hand.is_in_team || !(has_room || is_lowest)) continue;
+      if (hand.is_in_team || !(has_room || is_lowest)) return;
       if (best == nullptr || done_after(&hand) < done_after(best)) best = &hand;
-    }
+    });
     if (best == nullptr) break;
     hands.deal(first, segment.end, best);
     best->free_in += best->window_time * (segment.end - first) / best->cores;

@@ -21,6 +21,7 @@ struct Hand {
 
   double rate() const { return static_cast<double>(cores) / window_time.count(); }  // a second
   Seconds turn() const { return window_time * lanes / cores; }  // for a window in each lane
+  Seconds time_alone() const { return window_time / cores; }    // for one window on all its cores
   Seconds time_for(std::int64_t windows) const;
   std::int64_t idle_lanes() const { return is_in_team ? 0 : std::max(lanes - uncomputed, 0L); }
   bool is_idle() const { return idle_lanes() == lanes; }
@@ -28,12 +29,23 @@ struct Hand {
   bool has_room() const;
 };
 
+// How long these machines would take together for a window with that many blocks.
+Seconds time_as_team(std::span<Hand* const> team, std::int64_t blocks);
+// Whether they would be clearly quicker than the first of them alone.
+bool does_team_pay(std::span<Hand* const> team, std::int64_t blocks);
+
 // The machines that may be dealt work, for one decision.
 class Hands {
  public:
   Hands(const ClusterSnapshot& cluster, SegmentTable& table, const Burdens& burdens);
 
   std::vector<Hand>& all() { return hands_; }
+  // Also visits the standbys, which are kept idle only to succeed the coordinator or the writer.
+  // They are dealt nothing but lost segments, which they can begin at once.
+  void for_each(const auto& visit) {
+    std::ranges::for_each(hands_, visit);
+    std::ranges::for_each(standbys_, visit);
+  }
   Hand* find(MachineId machine);
   std::vector<Hand*> idle(bool needs_room);  // the fastest first
   // That of the median machine, or nothing before any window has been computed.
@@ -53,7 +65,8 @@ class Hands {
 
   const ClusterSnapshot& cluster_;
   SegmentTable& table_;
-  std::vector<Hand> hands_;  // by rising id
+  std::vector<Hand> hands_;  // Both are by rising id.
+  std::vector<Hand> standbys_;
   std::optional<Seconds> typical_;
   double seconds_left_ = 0;  // of the job
 };
