@@ -60,6 +60,11 @@ class OutputFiles {
   std::uint64_t progress() const;
 
  private:
+  struct WrittenPiece {
+    Hash hash;
+    std::uint32_t output = 0;
+  };
+
   void keep_following(const std::stop_token& stop);
   bool seek(Hash head);
   std::optional<Bytes> read_piece(std::size_t index, const OnAbsent& on_absent);
@@ -75,7 +80,7 @@ class OutputFiles {
   std::map<LogId, StoreReader> stripe_stores_;
   OutputLog log_;
   std::vector<std::unique_ptr<OutputWriter>> writers_;  // one for each output, or none
-  std::vector<OutputPiece> written_;                    // to those
+  std::deque<WrittenPiece> written_;                    // to those
   std::size_t matched_ = 0;        // how many of them are known to be the log's
   std::map<Hash, Hash> contents_;  // by their hashes: see Output::contents_of
   std::atomic<std::uint64_t> steps_ = 0;
