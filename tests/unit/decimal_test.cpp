@@ -91,6 +91,25 @@ TEST(Decimal, RoundsAnyDoubleAsPrintfDoesButForNearTies) {
   }
 }
 
+// Otherwise a table would depend on how its rows are divided among the blocks.
+TEST(Decimal, RoundsANumberTheSameWayAmongAnyNeighbors) {
+  std::mt19937_64 random(1);
+  for (int trial = 0; trial < 20'000; ++trial) {
+    std::array<std::uint64_t, 64> values{}, alike{}, beside_zero{};
+    for (std::uint64_t& value : values) {
+      const double tie = static_cast<double>(100'000'000 + random() % 900'000'000) + 0.5;
+      const double digits = std::array{1e8, 999'999'999.5, tie, -tie}[random() % 4];
+      const int exponent = trial % 111 - 63 + static_cast<int>(random() % (1 + trial % 7));
+      value = std::bit_cast<std::uint64_t>(digits * std::pow(10, exponent)) + random() % 5 - 2;
+    }
+    round_to_nine_digits(values, alike.data());
+    values[0] = 0;
+    round_to_nine_digits(values, beside_zero.data());
+    beside_zero[0] = alike[0];
+    ASSERT_EQ(alike, beside_zero) << trial;
+  }
+}
+
 TEST(Decimal, PrintsTheShortestDigitsAsTheStandardLibraryDoes) {
   std::mt19937_64 random(1);
   std::vector<double> numbers{0.0,      -0.0,      std::nan(""), -std::nan(""),
