@@ -24,7 +24,7 @@ TEST(DirectFile, WritesAnyRangesInAnyOrderFromAnyBuffer) {
     const storage_rig::Scratch scratch;
     const Destination destination(scratch / "table.csv");
     const OpenFile file(destination, destination.path(), O_WRONLY | O_CREAT);
-    const DirectFile direct(file, destination.path());
+    const DirectFile direct(file);
     std::ranges::shuffle(ranges, random);
     for (const auto& [offset, size] : ranges) {
       std::vector<char> room(size + page_bytes);

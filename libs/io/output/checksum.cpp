@@ -64,16 +64,21 @@ void Checksum::append(const Checksum& next) {
   crcs.low = jones.shift(crcs.low, next.size) ^ next.crcs.low;
 }
 
-Checksum checksum_of(std::string_view data) {
+void Checksum::append_bytes(std::string_view data) {
   const auto ecma_crc = needs_plain_crcs() ? crc64_ecma_refl_base : crc64_ecma_refl;
   const auto jones_crc = needs_plain_crcs() ? crc64_jones_refl_base : crc64_jones_refl;
-  Checksum sum{data.size()};
+  size += data.size();
   for (std::size_t at = 0; at < data.size(); at += stride_bytes) {
     const auto* const bytes = reinterpret_cast<const unsigned char*>(data.data() + at);
     const std::size_t count = std::min(stride_bytes, data.size() - at);
-    sum.crcs.high = ecma_crc(sum.crcs.high, bytes, count);
-    sum.crcs.low = jones_crc(sum.crcs.low, bytes, count);
+    crcs.high = ecma_crc(crcs.high, bytes, count);
+    crcs.low = jones_crc(crcs.low, bytes, count);
   }
+}
+
+Checksum checksum_of(std::string_view data) {
+  Checksum sum;
+  sum.append_bytes(data);
   return sum;
 }
 

@@ -15,6 +15,7 @@ struct Checksum {
 
   // Makes this the checksum of its bytes followed by those of `next`.
   void append(const Checksum& next);
+  void append_bytes(std::string_view data);
 
   bool operator==(const Checksum&) const = default;
 };

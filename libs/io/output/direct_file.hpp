@@ -13,7 +13,7 @@ std::span<char> align_for_direct(std::span<char> room, std::uint64_t offset, std
 // Partial pages, and whatever the file system refuses, are written in the ordinary way.
 class DirectFile {
  public:
-  DirectFile(const OpenFile& file, const fs::path& path);  // `file` must outlive this
+  explicit DirectFile(const OpenFile& file) : file_(file) {}  // `file` must outlive this
 
   // `data` should come from align_for_direct. Threads may call it at once. The file still needs its
   // sync().
@@ -21,8 +21,7 @@ class DirectFile {
 
  private:
   const OpenFile& file_;
-  Fd fd_;                     // false if the file system has no O_DIRECT
-  mutable std::mutex mutex_;  // without it, a thread would spin on the kernel's lock of the file
+  mutable std::mutex mutex_;  // for the flags of its descriptor
 };
 
 }  // namespace bw::io

@@ -12,7 +12,6 @@
 namespace bw::io {
 namespace {
 
-constexpr std::uint64_t range_bytes = 4 << 20;          // that one thread takes at a time
 constexpr std::uint64_t cached_step_bytes = 256 << 10;  // which stay in the processor's cache
 
 struct Range {
@@ -25,7 +24,7 @@ struct Range {
 // Whether the page cache has the page in the middle of a full range. The ends say less, since a
 // neighbor's read-ahead may have brought them in.
 bool is_cached(const Fd& file, const Range& range) {
-  const auto middle = static_cast<off_t>(range.offset + range_bytes / 2);
+  const auto middle = static_cast<off_t>(range.offset + checked_range_bytes / 2);
   void* const page = ::mmap(nullptr, 1, PROT_READ, MAP_SHARED, file.get(), middle);
   if (page == MAP_FAILED) return true;
   unsigned char state = 1;
@@ -64,9 +63,9 @@ bool read_rest(const Fd& file, Range& range, std::uint64_t step_bytes) {
 bool read(const fs::path& path, Range& range) {
   const Fd file(::open(path.c_str(), O_RDONLY | O_NOFOLLOW | O_NONBLOCK | O_CLOEXEC));
   if (!file) return false;
-  if (range.size == range_bytes && !is_cached(file, range) &&
+  if (range.size == checked_range_bytes && !is_cached(file, range) &&
       ::fcntl(file.get(), F_SETFL, O_DIRECT) == 0) {
-    if (read_rest(file, range, range_bytes)) return true;
+    if (read_rest(file, range, checked_range_bytes)) return true;
     ::fcntl(file.get(), F_SETFL, 0);
   }
   return read_rest(file, range, cached_step_bytes);
@@ -78,8 +77,9 @@ std::optional<std::vector<Checksum>> checksums_of_files(const Destination& desti
                                                         std::span<const FileToRead> files) {
   std::vector<Range> ranges;
   for (std::size_t file = 0; file < files.size(); ++file) {
-    for (std::uint64_t at = 0; at < files[file].size; at += range_bytes) {
-      ranges.push_back({file, at, std::min(range_bytes, files[file].size - at)});
+    for (std::uint64_t at = 0; at < files[file].size; at += checked_range_bytes) {
+      ranges.push_back(
+          {file, files[file].offset + at, std::min(checked_range_bytes, files[file].size - at)});
     }
   }
   std::atomic<int> error = 0;

@@ -12,9 +12,12 @@ namespace bw::io {
 struct FileToRead {
   fs::path path;
   std::uint64_t size = 0;
+  std::uint64_t offset = 0;
 };
 
-// The checksums of the files' first `size` bytes, or of fewer where a file is shorter. Gives
+inline constexpr std::uint64_t checked_range_bytes = 4 << 20;  // that one thread takes at a time
+
+// The checksums of `size` bytes of each file, or of fewer where a file is shorter. Gives
 // nothing if a read fails, and then errno says why. It uses several threads, and follows no link.
 std::optional<std::vector<Checksum>> checksums_of_files(const Destination& destination,
                                                         std::span<const FileToRead> files);

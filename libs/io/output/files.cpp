@@ -2,11 +2,14 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <linux/magic.h>
 #include <sys/inotify.h>
 #include <sys/stat.h>
+#include <sys/vfs.h>
 #include <unistd.h>
 #include <xxhash.h>
 
+#include <csignal>
 #include <random>
 
 #include "io/output/file_checksum.hpp"
@@ -56,8 +59,22 @@ void OpenFile::sync() const {
 DraftWatch::DraftWatch(const Destination& destination, fs::path draft)
     : destination_(destination),
       draft_(std::move(draft)),
-      events_(::inotify_init1(IN_NONBLOCK | IN_CLOEXEC)) {
-  if (events_) ::inotify_add_watch(events_.get(), draft_.c_str(), IN_CLOSE_WRITE);
+      events_(::inotify_init1(IN_NONBLOCK | IN_CLOEXEC)),
+      is_watched_(events_ &&
+                  ::inotify_add_watch(events_.get(), draft_.c_str(), IN_CLOSE_WRITE) >= 0) {}
+
+// On these file systems every writer goes through this kernel. One that has closed the file has
+// left an event, and the lease is refused while any other has it open or mapped. It is given back
+// at once. Should somebody open the file in that moment, we get a signal that is harmless.
+bool DraftWatch::would_see_any_writer(const OpenFile& file) const {
+  constexpr std::array<std::uint32_t, 4> local{EXT4_SUPER_MAGIC, XFS_SUPER_MAGIC, BTRFS_SUPER_MAGIC,
+                                               TMPFS_MAGIC};
+  struct statfs about {};
+  return is_watched_ && ::fstatfs(file.fd(), &about) == 0 &&
+         std::ranges::count(local, static_cast<std::uint32_t>(about.f_type)) > 0 &&
+         ::fcntl(file.fd(), F_SETSIG, SIGWINCH) == 0 &&
+         ::fcntl(file.fd(), F_SETLEASE, F_WRLCK) == 0 &&
+         ::fcntl(file.fd(), F_SETLEASE, F_UNLCK) == 0;
 }
 
 void DraftWatch::expect(std::uint64_t offset, std::string_view data) {
@@ -95,17 +112,22 @@ void DraftWatch::check(const OpenFile& file) const {
   }
 }
 
-CheckedFile DraftWatch::check_whole(const OpenFile& file, std::uint64_t size) const {
+CheckedFile DraftWatch::check_whole(const OpenFile& file, std::uint64_t size,
+                                    Checksum read_before) const {
   CheckedFile checked{{}, size_and_time(draft_)};
   for (const auto& [offset, checksum] : extents_) {
     BW_REQUIRE(offset == checked.checksum.size);
     checked.checksum.append(checksum);
   }
   BW_REQUIRE(checked.checksum.size == size);
+  if (read_before.size > 0 && !would_see_any_writer(file)) read_before = {};
   check_for_other_writers(file);
-  const auto found = checksums_of_files(destination_, std::array{FileToRead{draft_, size}});
-  destination_.check(found || errno == ENOENT);
-  if (!found || found->front() != checked.checksum || file.size() != size) fail();
+  const auto rest = checksums_of_files(
+      destination_, std::array{FileToRead{draft_, size - read_before.size, read_before.size}});
+  destination_.check(rest || errno == ENOENT);
+  if (!rest) fail();
+  read_before.append(rest->front());
+  if (read_before != checked.checksum || file.size() != size) fail();
   return checked;
 }
 

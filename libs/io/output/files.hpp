@@ -46,8 +46,12 @@ class DraftWatch {
   void accept_the_rest(std::uint64_t size);
   // Call it before the writer closes any descriptor of its own. `file` is one of them.
   void check(const OpenFile& file) const;
-  // The same, for a file of `size` bytes, each of which has been expected once.
-  CheckedFile check_whole(const OpenFile& file, std::uint64_t size) const;
+  // The same, for a file of `size` bytes, each of which has been expected once. `read_before` is of
+  // its first bytes, as they were read back earlier. Those are read again unless the next holds.
+  CheckedFile check_whole(const OpenFile& file, std::uint64_t size,
+                          Checksum read_before = {}) const;
+  // Whether a check from now on fails if anybody else has opened the draft to write before now.
+  bool would_see_any_writer(const OpenFile& file) const;
   [[noreturn]] void fail() const;
 
  private:
@@ -56,6 +60,7 @@ class DraftWatch {
   const Destination& destination_;
   const fs::path draft_;
   const Fd events_;
+  const bool is_watched_;
   std::mutex mutex_;
   std::map<std::uint64_t, Checksum> extents_;  // by their offsets; guarded by `mutex_`
 };

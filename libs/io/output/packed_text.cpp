@@ -8,6 +8,7 @@
 namespace bw::io {
 namespace {
 
+constexpr std::ptrdiff_t summed_at_once = 32 << 10;
 using Batch = PackedNumbers::Batch;
 static_assert(PackedNumbers::batch_size == Cells::capacity);
 
@@ -132,7 +133,7 @@ BW_KERNEL char* join(std::span<const Cells> columns, std::size_t short_columns, 
 
 }  // namespace
 
-void print(const PackedLines& lines, char* out) {
+void print(const PackedLines& lines, char* out, Checksum* checksum) {
   const DefaultRounding rounding;
   const std::size_t columns = lines.columns.size();
   thread_local std::vector<Cells> batches;  // one for each column
@@ -149,6 +150,7 @@ void print(const PackedLines& lines, char* out) {
   std::vector<PackedLines::Column> rests = lines.columns;
   alignas(64) Batch latest{};
   const char* const end = out + lines.text_bytes;
+  const char* unsummed = out;
   for (std::size_t first = 0; first < lines.rows; first += Cells::capacity) {
     const std::size_t rows = std::min(Cells::capacity, lines.rows - first);
     for (std::size_t i = 0; i < columns; ++i) {
@@ -162,6 +164,8 @@ void print(const PackedLines& lines, char* out) {
     out = join({batches.data(), columns}, short_columns, rows, lines.literals.text().data(), out,
                end);
     if (out == nullptr) refuse_damaged_rows();
+    if (checksum != nullptr && (out - unsummed >= summed_at_once || out == end))
+      checksum->append_bytes({std::exchange(unsummed, out), out});
   }
   if (out != end) refuse_damaged_rows();
 }
