@@ -13,6 +13,7 @@
 //   shown-record  likewise, the last that status itself read
 //   last-delivery   the last run whose result this host knows to have been delivered
 //   last-ticket   the Handover::serial of the last program that has used its ticket here
+//   last-farewells   of the result's holders, as this host last saw them (stripe_server.hpp)
 //   noted-input   what tells a restored input from a changed one (input_note.hpp)
 //   noted-drafts  the outputs that it was about to publish, under --jobs-dir (delivery.hpp)
 //   instance-*    empty; one for each launch of `blockwork node`, named after its instance
@@ -167,6 +168,7 @@ class JobDir {
   fs::path last_record() const { return path_ / "last-record"; }
   fs::path last_delivery() const { return path_ / "last-delivery"; }
   fs::path last_ticket() const { return path_ / "last-ticket"; }
+  fs::path last_farewells() const { return path_ / "last-farewells"; }
   fs::path input_note() const { return path_ / "noted-input"; }
   fs::path noted_drafts() const { return path_ / "noted-drafts"; }
   fs::path program_lock() const { return path_ / "program-lock"; }

@@ -6,6 +6,7 @@
 #include "launcher/machines.hpp"
 #include "launcher/output_files.hpp"
 #include "launcher/prepared_job.hpp"
+#include "launcher/stripe_server.hpp"
 
 namespace bw {
 
@@ -30,8 +31,9 @@ std::optional<Bytes> find_own_publication(const JobDir& dir, const Record& recor
 OutputFiles prepare_outputs(const PreparedJob& job);
 
 struct Delivery {
-  std::optional<Result> result;  // if it was given here
-  std::string machine;           // otherwise the one that has written the output
+  std::optional<Result> result;             // if it was given here
+  std::string machine;                      // otherwise the one that has written the output
+  std::unique_ptr<StripeServer> stripes{};  // which the caller is to let serve while it is needed
 };
 
 // When this machine came to the job.

@@ -2,6 +2,9 @@
 
 // A machine that is launched after its job has ended has no node that the record names. If it holds
 // a stripe, its launcher serves that from the store, and leaves its address beside the ledger.
+//
+// It cannot see whether a published file is still on another machine. So each holder of the result
+// that is launched late leaves a new *farewell* there once it needs the stripes no longer.
 
 #include <thread>
 
@@ -19,19 +22,24 @@ class StripeServer {
   StripeServer(const StripeServer&) = delete;
   ~StripeServer();
 
-  // Returns once no holder of the result is at work. One may be writing a published output again.
+  // Returns once no holder of the result is at work, and each that has published it has either
+  // bid farewell since this machine last served, or had as long to come as it would wait itself.
   void serve_while_needed() const;
 
  private:
   void serve(const BlobsWanted& wanted, Messenger& messenger);
+  std::string read_farewell(Registers& registers, const std::string& holder) const;
 
   const PreparedJob& job_;
-  const RunId run_;
+  const Record record_;
+  std::set<std::string> earlier_publishers_;
   StoreReader store_;
   StripeReader& reader_;            // whose port it shares
   std::optional<Address> address_;  // if it serves
   std::jthread announcer_;
 };
+
+void bid_stripes_farewell(const PreparedJob& job, const Record& record);  // if it holds the result
 
 // Where the outcome's stripes can be fetched: from the nodes that the record names and, if
 // `registers` is given, from the launchers that have left their addresses there.

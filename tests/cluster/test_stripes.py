@@ -167,7 +167,6 @@ def test_it_is_written_again_by_a_holder_that_is_not_a_peer(jobs, start_node):
     assert any([load.check(node.outcome(), jobs.folder) for node in nodes.values()])
 
 
-@pytest.mark.known_issue("stripe-holders-leave-before-a-late-writer")
 def test_it_is_written_again_by_a_holder_that_starts_after_the_others(cluster):
     (writer,) = givers_of(cluster.build(Writing(field="-"), MACHINES).start())
     (writer.home / "table.csv").unlink()
@@ -181,3 +180,21 @@ def test_it_is_written_again_by_a_holder_that_starts_after_the_others(cluster):
     wait_until(lambda: writer.node.process.poll() is not None or "must come from" in writer.node.stderr, "the writer")
     assert "must come from" not in writer.node.stderr
     assert cluster.answers([writer]) == [writer]
+
+
+def test_the_others_wait_for_a_late_writer_only_until_it_has_come_and_do_so_at_each_resume(cluster):
+    (writer,) = givers_of(cluster.build(Writing(field="-"), MACHINES).start())
+    holders = {cluster.machines[note["by"]] for note in cluster.events("stripe")} - {writer}
+    writer.resume()
+    assert cluster.answers([writer]) == [writer]
+    for machine in holders:
+        machine.resume()
+    assert all(machine.node.wait() == 0 and "waiting a little" not in machine.node.stderr for machine in holders)
+
+    (writer.home / "table.csv").unlink()
+    for machine in holders:
+        machine.resume()
+    wait_until(lambda: all("waiting a little" in machine.node.stderr or machine.node.process.poll() is not None
+                           for machine in holders), "the others to wait or leave")
+    writer.resume()
+    assert writer in cluster.answers([writer, *holders])

@@ -64,6 +64,14 @@ bool Onlooker::give_up_on_holder(Time now) {
   return true;
 }
 
+std::set<std::string> Onlooker::publishers() const {
+  std::set<std::string> machines;
+  for (const RoleLease::Entry& entry : lease_.entries()) {
+    if (entry.is_done && Publisher::note_of(entry).epoch == epoch_) machines.insert(entry.machine);
+  }
+  return machines;
+}
+
 bool Onlooker::sees(const Outputs& outputs) const {
   const std::vector<Bytes> summaries = Publisher::note_of(*publication_).summaries;
   for (std::size_t i = 0; i < outputs.size(); ++i) {

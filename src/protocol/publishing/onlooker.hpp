@@ -39,6 +39,8 @@ class Onlooker {
   bool give_up_on_holder(Time now);
   std::optional<Publisher::Finding> why_void() const { return Publisher::why_void(lease_, epoch_); }
 
+  std::set<std::string> publishers() const;  // all that have published this result so far
+
   // These three are for when it is published.
   const std::string& machine() const { return publication_->machine; }
   bool was_published_before() const { return !has_waited_; }  // the first answer of the ledger
