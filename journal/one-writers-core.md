@@ -8,3 +8,4 @@ and the disk's work is done on other cores. About 20 virtual machines of one cor
 
 1. What do the link, a direct write and a direct read each cost that core, and which of them leave it free for other work?
 2. How far is the writer from the sum of those, and what is the rest?
+3. In a second run on as many: what do the changes gain together, and which size of write, number of threads and way of joining suits that machine?

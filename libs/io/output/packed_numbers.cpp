@@ -16,7 +16,8 @@ namespace {
 
 constexpr std::size_t lanes = 8;
 constexpr std::size_t word_bits = 64;
-constexpr std::size_t cache_line_bytes = 64;
+// The processor does not foresee the next batch, since many columns are read in turn.
+constexpr std::size_t prefetch_bytes = 512;
 using Words = std::array<std::uint64_t, PackedNumbers::batch_size + lanes>;
 
 struct Shape {
@@ -85,6 +86,7 @@ BW_KERNEL void read_bits(const std::byte* bits, std::uint64_t least, Shape shape
   for (std::size_t turn = 0; turn < shape.turns; ++turn, out += lanes) {
     const std::size_t first = turn * shape.width / word_bits * lanes;
     const std::byte* const low = words_from(first);
+    __builtin_prefetch(bits + 8 * first + prefetch_bytes);
     const std::byte* const high = words_from(first + lanes);
     const std::uint64_t shift = turn * shape.width % word_bits;
 #pragma GCC unroll 1
@@ -140,10 +142,6 @@ std::span<std::uint64_t> PackedNumbers::take_batch(const Bytes& bits, std::size_
     refuse_damaged_rows();
   read_bits(bits.data() + begin, header >> 8 & mask_of(width), shape, out.data());
   offset = begin + shape.bytes();
-  // The processor does not foresee the next batch, since many columns are read in turn.
-  const std::size_t end = std::min(offset + shape.bytes() + cache_line_bytes, bits.size());
-  for (std::size_t at = offset; at < end; at += cache_line_bytes)
-    __builtin_prefetch(bits.data() + at);
   return numbers;
 }
 
