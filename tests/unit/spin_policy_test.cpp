@@ -30,5 +30,19 @@ TEST(SpinPolicy, StaysAwakeThroughShortWaitsAndGivesUpOnLongOnes) {
   EXPECT_EQ(policy.next_spin(), shortest);
 }
 
+TEST(SpinPolicy, StopsWhileOthersWantTheCoreButNotForTheOddInterruption) {
+  SpinPolicy policy;
+  Clock::time_point now(1h);
+  for (int i = 0; i < 1000; ++i) {
+    policy.on_interrupted(now += 10ms, 200us);
+    ASSERT_FALSE(policy.is_core_shared(now));
+  }
+  for (int i = 0; i < 10; ++i) policy.on_interrupted(now += 1ms, 200us);
+  EXPECT_TRUE(policy.is_core_shared(now));
+
+  policy.on_interrupted(now += 1min, 1min);  // as if the worker had been stopped
+  EXPECT_FALSE(policy.is_core_shared(now + 100ms));
+}
+
 }  // namespace
 }  // namespace bw
