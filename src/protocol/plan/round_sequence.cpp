@@ -5,6 +5,8 @@
 namespace bw {
 namespace {
 
+constexpr std::size_t max_spares = 32;
+
 // A rough count of the work in some steps, and of how much of it lies before the cursor.
 struct Effort {
   double done = 0;
@@ -50,14 +52,22 @@ bool awaits_decision(const detail::Plan& plan, const Cursor& cursor) {
 
 RoundSequence::RoundSequence(const detail::Plan& plan, const BlockOrder& order,
                              const Schedules& schedules, Round done, PlanState plan_state)
-    : plan_(plan), order_(order), schedules_(schedules), first_(done + 1) {
-  add_round(std::move(plan_state));
+    : plan_(plan), order_(order), schedules_(schedules), specs_(done + 1) {
+  specs_.push_back(std::make_unique<RoundSpec>(RoundSpec{.start = std::move(plan_state)}));
+  unroll(*specs_[last()]);
+  mark(last());
 }
 
-void RoundSequence::extend(const Bytes* value) {
-  const RoundSpec& spec = specs_.back();
+void RoundSequence::extend(const Bytes* value) { specs_.push_back(round_after(at(last()), value)); }
+
+std::unique_ptr<RoundSpec> RoundSequence::round_after(const RoundSpec& spec, const Bytes* value) {
   BW_REQUIRE(spec.kind != RoundSpec::Kind::end && !spec.awaits_schedule());
-  PlanState next{spec.cursor, spec.start.values};
+  if (spares_.empty()) spares_.push_back(std::make_unique<RoundSpec>());
+  std::unique_ptr<RoundSpec> made = std::move(spares_.back());
+  spares_.pop_back();
+  PlanState& next = made->start;
+  next.cursor = spec.cursor;
+  next.values = spec.start.values;
   if (spec.kind == RoundSpec::Kind::broadcast) next.values.set(spec.merge->index, *value);
   if (spec.kind == RoundSpec::Kind::decision) {
     next.cursor.decision = from_bytes<bool>(*value);
@@ -67,7 +77,8 @@ void RoundSequence::extend(const Bytes* value) {
     ++next.cursor.step;
     next.cursor.level = 0;
   }
-  add_round(std::move(next));
+  unroll(*made);
+  return made;
 }
 
 Bytes RoundSequence::decide(const RoundSpec& spec) const {
@@ -82,11 +93,44 @@ Bytes RoundSequence::decide(const RoundSpec& spec) const {
 }
 
 void RoundSequence::on_schedules() {
-  if (specs_.back().awaits_schedule()) classify(specs_.back());
+  if (at(last()).awaits_schedule()) classify(*specs_[last()]);
 }
 
 void RoundSequence::forget_before(Round round) {
-  for (; first_ < round && specs_.size() > 1; first_ = first_ + 1) specs_.pop_front();
+  while (specs_.first() < std::min(round, last())) {
+    std::unique_ptr<RoundSpec> spec = specs_.pop_front();
+    if (spares_.size() == max_spares) continue;
+    spec->local_steps.clear();
+    *spec = {.start = {std::move(spec->start.cursor)},
+             .local_steps = std::move(spec->local_steps),
+             .cursor = std::move(spec->cursor)};
+    spares_.push_back(std::move(spec));
+  }
+}
+
+void RoundSequence::mark(Round round) { marks_.try_emplace(round, at(round).start); }
+
+void RoundSequence::forget_marks_but(Round round) {
+  std::erase_if(marks_, [round](const auto& mark) { return mark.first != round; });
+}
+
+bool RoundSequence::rewind_to(Round round, const std::function<const Bytes*(Round)>& value_of) {
+  if (round >= specs_.first()) return true;
+  if (!marks_.contains(round)) return false;
+  auto spec = std::make_unique<RoundSpec>(RoundSpec{.start = marks_.at(round)});
+  unroll(*spec);
+  std::vector<std::unique_ptr<RoundSpec>> earlier;
+  for (; round < specs_.first(); round = round + 1) {
+    const Bytes* value = value_of(round);
+    if (spec->is_broadcast() != (value != nullptr) || spec->kind == RoundSpec::Kind::end ||
+        spec->awaits_schedule()) {
+      return false;
+    }
+    earlier.push_back(std::exchange(spec, round_after(*spec, value)));
+  }
+  if (to_bytes(spec->cursor) != to_bytes(at(round).cursor)) return false;
+  for (; !earlier.empty(); earlier.pop_back()) specs_.push_front(std::move(earlier.back()));
+  return true;
 }
 
 float RoundSequence::fraction(Round round) const {
@@ -117,17 +161,15 @@ double RoundSequence::iterations_left(Round round) const {
   return iterations;
 }
 
-void RoundSequence::add_round(PlanState start) {
-  RoundSpec spec;
-  spec.cursor = start.cursor;
-  spec.start = std::move(start);
+// Fills in a round of which only the start is known.
+void RoundSequence::unroll(RoundSpec& spec) {
+  spec.cursor = spec.start.cursor;
   int fresh_loops = 0;
   while (spec.cursor.step < plan_.steps.size() && walk(spec, fresh_loops)) {
   }
   spec.place = spec.cursor.place();
   spec.begins_iteration = fresh_loops > 0;
   classify(spec);
-  specs_.push_back(std::move(spec));
 }
 
 // Moves the cursor past one step that needs no round of its own, or returns false if the next step

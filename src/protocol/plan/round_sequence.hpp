@@ -3,9 +3,13 @@
 // Unrolls the plan into rounds. The sequence depends only on the schedules of merges and on the
 // values that the root broadcasts. So every worker arrives at the same sequence, and a round number
 // is enough to say where in the plan a block is.
+//
+// Rounds that every block has left are forgotten, since keeping them would take fresh memory in
+// every round. A replay unrolls them again, from a mark that the checkpoint has left.
 
-#include <deque>
+#include <map>
 
+#include "protocol/plan/by_round.hpp"
 #include "protocol/plan/pattern.hpp"
 #include "protocol/plan_state.hpp"
 
@@ -69,9 +73,9 @@ class RoundSequence {
   RoundSequence(const detail::Plan& plan, const BlockOrder& order, const Schedules& schedules,
                 Round done, PlanState plan_state);
 
-  const RoundSpec& at(Round round) const { return specs_[round.value - first_.value]; }
-  bool has(Round round) const { return first_ <= round && round <= last(); }
-  Round last() const { return first_ + (specs_.size() - 1); }
+  const RoundSpec& at(Round round) const { return *specs_[round]; }
+  bool has(Round round) const { return specs_.first() <= round && round <= last(); }
+  Round last() const { return specs_.end() - 1; }
 
   // Adds the round after the last. If the last is a broadcast, `value` is what it gave out.
   void extend(const Bytes* value);
@@ -84,7 +88,18 @@ class RoundSequence {
   void on_schedules();
 
   void forget_before(Round round);
-  std::size_t bytes() const { return specs_.size() * 2 * sizeof(RoundSpec); }
+
+  // Keeps the place in the plan at which `round` begins, for rewind_to().
+  void mark(Round round);
+  void forget_marks_but(Round round);
+  // Unrolls the forgotten rounds from `round` on again, which runs the job's conditions.
+  // `value_of` gives what a round has broadcast, or null. Returns false, and changes nothing, if
+  // the mark or a value is missing, or if the rounds do not lead to where they did before.
+  bool rewind_to(Round round, const std::function<const Bytes*(Round)>& value_of);
+  // The memory that the sequence would take after that.
+  std::size_t bytes_from(Round round) const {
+    return (specs_.end().value - std::min(round, specs_.first()).value) * 2 * sizeof(RoundSpec);
+  }
 
   // An estimate of the fraction of the plan that comes before `round`.
   float fraction(Round round) const;
@@ -94,7 +109,8 @@ class RoundSequence {
   double iterations_left(Round round) const;
 
  private:
-  void add_round(PlanState start);
+  std::unique_ptr<RoundSpec> round_after(const RoundSpec& spec, const Bytes* value);
+  void unroll(RoundSpec& spec);
   bool walk(RoundSpec& spec, int& fresh_loops) const;
   void classify(RoundSpec& spec);
   const Patterns* rounds_at(std::uint32_t step);
@@ -103,8 +119,9 @@ class RoundSequence {
   const BlockOrder& order_;
   const Schedules& schedules_;
   std::map<std::uint32_t, Patterns> rounds_;  // by step
-  Round first_;
-  std::deque<RoundSpec> specs_;
+  ByRound<std::unique_ptr<RoundSpec>> specs_;
+  std::vector<std::unique_ptr<RoundSpec>> spares_;  // forgotten, and kept for their capacity
+  std::map<Round, PlanState> marks_;
 };
 
 }  // namespace bw

@@ -42,6 +42,10 @@ void BroadcastTree::need(const ValueWanted& wanted) {
 }
 
 const Bytes* BroadcastTree::find(Round round) const {
+  // There may be many thousands, and nearly all questions are about the latest or the next.
+  if (values_.empty()) return nullptr;
+  const auto& [newest, value] = *values_.rbegin();
+  if (round >= newest) return round == newest ? &value.bytes : nullptr;
   const auto found = values_.find(round);
   return found == values_.end() ? nullptr : &found->second.bytes;
 }
@@ -94,7 +98,8 @@ void BroadcastTree::give(std::span<const WorkerId> children, Round round,
 }
 
 bool BroadcastTree::keep(Round round, const Bytes& value, std::optional<BlockId> source) {
-  const auto [known, is_new] = values_.try_emplace(round, Value{value, source});
+  const bool is_new = find(round) == nullptr;
+  const auto known = values_.try_emplace(values_.end(), round, Value{value, source});
   if (is_new) bytes_ += value.size();
   if (!is_new && known->second.bytes != value) return false;
   unconfirmed_.erase(round);

@@ -68,7 +68,7 @@ class BroadcastTree {
   void give(std::span<const WorkerId> children, Round round, const Bytes& value) const;
   bool keep(Round round, const Bytes& value, std::optional<BlockId> source);
   bool has_confirmed(Round round) const {
-    return values_.contains(round) && !unconfirmed_.contains(round);
+    return find(round) != nullptr && !unconfirmed_.contains(round);
   }
 
   Round forgotten_;

@@ -16,12 +16,23 @@ void Execution::begin_sequence(const LocalBlock& block, const Bytes* plan_state)
 void Execution::forget_through(Round round) {
   replay.forget_through(round);
   broadcasts.forget_through(round);
-  if (sequence) sequence->forget_before(round + 1);
+  if (sequence) sequence->forget_marks_but(round + 1);
+}
+
+void Execution::rewind_sequence(const LocalBlock& block, Round slowest) {
+  if (!sequence || is_halted()) return;
+  executor.guard(block, env_.committed(), [&] {
+    if (sequence->rewind_to(slowest, [this](Round round) { return broadcasts.find(round); }))
+      return;
+    replay.invalidate(Event::log_incomplete);
+  });
 }
 
 void Execution::trim_history(Round slowest) {
   if (!sequence) return;
-  const std::size_t bytes = replay.bytes() + broadcasts.bytes() + sequence->bytes();
+  sequence->forget_before(slowest);
+  const Round earliest = replay.covers(env_.committed()) ? env_.committed() + 1 : slowest;
+  const std::size_t bytes = replay.bytes() + broadcasts.bytes() + sequence->bytes_from(earliest);
   const bool has_room =
       env_.host.has_room_for_log(bytes) && bytes <= env_.settings.log_budget_bytes;
   if (replay.log_mode() == Replay::LogMode::logging) {
@@ -32,7 +43,6 @@ void Execution::trim_history(Round slowest) {
     replay.drop_log();
   }
   replay.forget_through(slowest - 1);
-  sequence->forget_before(slowest);
   broadcasts.forget_taken_through(slowest - 1);
 }
 

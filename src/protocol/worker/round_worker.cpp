@@ -83,6 +83,7 @@ void RoundWorker::on_epoch(std::shared_ptr<const View> view) {
   if (blocks_.size() == 0) return;
   if (keeps_a_block) {
     router_.begin_replay(known);
+    execution_->rewind_sequence(blocks_.all().front(), blocks_.slowest());
   } else {
     execution_.emplace(env_, emitter_, load_meter_,
                        [this](WorkerId to, auto body) { router_.send(to, std::move(body)); });
