@@ -9,6 +9,7 @@ function(add_layer name)
 endfunction()
 
 add_layer(core blockwork_base external::xxhash fmt::fmt OpenSSL::Crypto)
+target_link_libraries(blockwork_core PRIVATE external::highway)
 add_layer(layout blockwork_core)
 add_layer(protocol blockwork_layout)
 add_layer(storage blockwork_protocol blockwork_objects Threads::Threads external::asio external::json external::sodium

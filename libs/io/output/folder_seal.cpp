@@ -29,7 +29,7 @@ Hash seal_in_format_2(const Destination& destination,
   for (const auto& file : checksums) {
     const std::map<std::string, Checksum> alone{file};
     const Hash share =
-        hash_of(to_bytes(destination.author(), destination.area().output_name(), alone));
+        sha256_of(to_bytes(destination.author(), destination.area().output_name(), alone));
     others = {others.high ^ share.high, others.low ^ share.low};
   }
   return {mark_of_format_2 << 32 | (others.high & 0xffff'ffff), others.low};
@@ -104,7 +104,7 @@ std::string OutputListing::stamp() const {
   for (const auto& [name, about] : files_) {
     all += fmt::format("{} {} {}/", name, about.st_size, nanoseconds(about.st_mtim));
   }
-  return in_hex(hash_of(Bytes::copy_of(all)));
+  return in_hex(sha256_of(Bytes::copy_of(all)));
 }
 
 std::string OutputListing::version() const {
@@ -112,7 +112,7 @@ std::string OutputListing::version() const {
   for (const auto& [name, about] : files_) {
     all += fmt::format("/{} {}", about.st_ino, nanoseconds(about.st_ctim));
   }
-  return in_hex(hash_of(Bytes::copy_of(all)));
+  return in_hex(sha256_of(Bytes::copy_of(all)));
 }
 
 std::optional<std::string> OutputListing::text_of_root() const {
@@ -176,18 +176,18 @@ std::optional<Hash> OutputListing::seal_in_format_1() const {
   in_parallel(ranges.size(), destination_.area().threads(), [&](std::size_t i) {
     Range& range = ranges[i];
     const auto bytes = read_plainly(path_of(*range.name), range.offset, range.size);
-    if (bytes) range.hash = hash_of(*bytes);
+    if (bytes) range.hash = sha256_of(*bytes);
     destination_.count_progress();
   });
   for (const Range& range : ranges) {
     if (!range.hash) return std::nullopt;
-    hashes[*range.name] = hash_of(to_bytes(hashes[*range.name], *range.hash));
+    hashes[*range.name] = sha256_of(to_bytes(hashes[*range.name], *range.hash));
   }
   if (is_store()) {
     std::optional<std::string> root = text_of_root();
     if (!root) return std::nullopt;
     take_seal(*root);
-    hashes[root_metadata] = hash_of(Bytes::copy_of(*root));
+    hashes[root_metadata] = sha256_of(Bytes::copy_of(*root));
   }
   return is_complete_ ? std::optional(seal_of(destination_, hashes)) : std::nullopt;
 }

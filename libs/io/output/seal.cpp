@@ -10,7 +10,7 @@ constexpr std::size_t line_chars = 128 + 2;  // a letter for each bit, between t
 }  // namespace
 
 Hash seal_of(const Destination& destination, const FileHashes& files) {
-  return hash_of(to_bytes(destination.author(), destination.area().output_name(), files));
+  return sha256_of(to_bytes(destination.author(), destination.area().output_name(), files));
 }
 
 std::string in_hex(Hash hash) { return fmt::format("{:016x}{:016x}", hash.high, hash.low); }
