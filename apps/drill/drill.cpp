@@ -64,7 +64,8 @@ void sweep(State& state, Word passes) {
 
 bw::Links links_of(const Options& options, const bw::Decomposition& blocks) {
   if (options.ghost_bytes > 0) return bw::Links::adjacent(blocks, bw::Neighbors::faces);
-  return {blocks.block_count(), [](bw::BlockId) { return std::vector<bw::BlockId>(); }};
+  const auto none = [](bw::BlockId) { return std::vector<bw::BlockId>(); };
+  return bw::Links::by_rule(blocks.block_count(), {bw::Bytes::copy_of("none"), none});
 }
 
 // What is merged: maps x -> x*p + q, whose composition does not commute.

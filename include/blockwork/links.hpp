@@ -1,6 +1,7 @@
 #pragma once
 
 #include <blockwork/grid.hpp>
+#include <blockwork/hash.hpp>
 #include <functional>
 #include <memory>
 #include <span>
@@ -34,6 +35,17 @@ class Links {
   // be one-way, and a block may link to itself. Throws BadInput if a target does not exist.
   Links(std::uint32_t block_count, const TargetsOf& targets_of);
 
+  // Links that are worked out only for the blocks that a process asks about, so that its memory
+  // follows its own blocks. The functions are kept, and any thread may call them.
+  struct Rule {
+    Bytes identity;  // for the job's fingerprint: the rule's name, and all that it depends on
+    TargetsOf targets_of;
+    TargetsOf sources_of{};  // exactly the blocks that have this target; omit it for mutual links
+
+    Rule reversed() const;
+  };
+  static Links by_rule(std::uint32_t block_count, Rule rule);
+
   // Adjacent blocks, along the given axes only (all of them by default) and across periodic edges.
   // Throws BadInput if the grid has no such axis.
   static Links adjacent(const Decomposition& decomposition, Neighbors neighbors,
@@ -41,29 +53,22 @@ class Links {
 
   // Where `block` may send, by rising id and without repeats. This span and the next are valid
   // while any copy of these links lives.
-  std::span<const BlockId> targets(BlockId block) const { return targets_->of(block); }
+  std::span<const BlockId> targets(BlockId block) const;
 
   // The blocks linked to `block` in either direction: rising, without repeats. Partners wait for
   // each other in every round, so none gets far ahead and memory stays bounded.
-  std::span<const BlockId> partners(BlockId block) const { return partners_->of(block); }
+  std::span<const BlockId> partners(BlockId block) const;
 
-  std::uint32_t block_count() const { return targets_->starts.size() - 1; }
+  std::uint32_t block_count() const;
+
+  // Links that differ have different fingerprints.
+  Hash fingerprint() const;
 
  private:
-  struct Table {
-    std::vector<std::size_t> starts;
-    std::vector<BlockId> blocks;
+  class Pages;
+  explicit Links(std::shared_ptr<const Pages> pages) : pages_(std::move(pages)) {}
 
-    std::span<const BlockId> of(BlockId block) const {
-      return {blocks.data() + starts[block.value], blocks.data() + starts[block.value + 1]};
-    }
-    Table reversed() const;
-    Table united(const Table& other) const;
-    friend bool operator==(const Table&, const Table&) = default;
-  };
-
-  std::shared_ptr<const Table> targets_;
-  std::shared_ptr<const Table> partners_;
+  std::shared_ptr<const Pages> pages_;
 };
 
 }  // namespace bw

@@ -97,14 +97,10 @@ void bind_links(nb::module_& module) {
              }
              return targets;
            })
-      .def("_table",
-           [](const bw::Links& links) {  // for a fingerprint
-             std::vector<std::vector<bw::BlockId>> targets;
-             for (bw::BlockId block; block.value < links.block_count(); block = block + 1) {
-               targets.emplace_back(links.targets(block).begin(), links.targets(block).end());
-             }
-             const bw::Bytes table = bw::to_bytes(targets);
-             return nb::bytes(table.data(), table.size());
+      .def("_fingerprint",
+           [](const bw::Links& links) {
+             const bw::Bytes hash = bw::to_bytes(links.fingerprint());
+             return nb::bytes(hash.data(), hash.size());
            })
       .def_static("adjacent", &bw::Links::adjacent);
   module.def("neighbors_of", [](const bw::Decomposition& decomposition, std::int64_t block,

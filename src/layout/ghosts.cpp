@@ -178,8 +178,10 @@ class GhostSwap::Geometry {
 
 GhostSwap::GhostSwap(const Decomposition& decomposition, Neighbors neighbors)
     : geometry_(std::make_shared<const Geometry>(decomposition, neighbors)),
-      links_(decomposition.block_count(), [&](BlockId block) { return geometry_->owners(block); }) {
-}
+      links_(Links::by_rule(
+          decomposition.block_count(),
+          {to_bytes(std::string("ghosts"), decomposition.grid(), neighbors),
+           [geometry = geometry_](BlockId block) { return geometry->owners(block); }})) {}
 
 void GhostSwap::send(const Block& block, std::span<const Cells> arrays,
                      OutboxBuffers& buffers) const {

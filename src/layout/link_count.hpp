@@ -10,7 +10,7 @@ using Owners = std::vector<WorkerId>;  // by block id
 
 Owners owners_of(const Placement& placement);
 
-// Summed over all the exchanges.
+// Summed over all the exchanges. From 131,072 blocks on, it is estimated from a sample of them.
 struct LinkCount {
   double all = 0;
   double between_workers = 0;  // including those between machines

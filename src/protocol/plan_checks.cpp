@@ -126,13 +126,7 @@ Bytes describe(const detail::When& when) {
 }
 Bytes describe(const detail::Exchange& exchange) {
   const auto& [links, send, receive] = exchange;
-  std::vector<std::uint32_t> table;
-  for (BlockId block; block.value < links.block_count(); block = block + 1) {
-    const std::span<const BlockId> targets = links.targets(block);
-    table.push_back(static_cast<std::uint32_t>(targets.size()));
-    for (const BlockId target : targets) table.push_back(target.value);
-  }
-  return to_bytes(table, type_of(send), type_of(receive));
+  return to_bytes(links.fingerprint(), type_of(send), type_of(receive));
 }
 
 // The initial value is described where it is declared. The hints do not bear on the answer, and may

@@ -3,11 +3,14 @@
 #include <blockwork/algorithms/connected_components.hpp>
 #include <map>
 
+#include "link_checks.hpp"
+
 namespace bw {
 
 // One round. `each(work)` calls `work(state, block)` for every block.
 void exchange_serially(const Links& links, const auto& each, const auto& send,
                        const auto& receive) {
+  expect_partners_to_follow_from_targets(links);
   std::map<BlockId, std::vector<detail::Envelope>> mail;
   each([&](auto&& state, const Block& block) {
     const std::span<const BlockId> targets = links.targets(block.id());

@@ -63,19 +63,24 @@ void add_strips_across(const bw::Fold& fold, const bw::Decomposition& decomposit
   }
 }
 
-// Adds the blocks that need any cell of `from` across the fold.
-void add_targets_across(const bw::Fold& fold, const bw::Decomposition& decomposition,
-                        bw::BlockId from, std::vector<bw::BlockId>& targets) {
+enum class Linked : std::uint8_t { targets, sources };
+
+// Adds the blocks that need any cell of `block` across the fold, or those whose cells it needs.
+void add_linked_across(const bw::Fold& fold, const bw::Decomposition& decomposition,
+                       bw::BlockId block, Linked which, std::vector<bw::BlockId>& linked) {
   const bw::Grid& grid = decomposition.grid();
-  const std::int64_t first_twin_row = fold.row_sum + 1 - decomposition.bounds(from).upper[y_axis];
-  bw::Coords at = decomposition.position(from);
+  bw::Coords at = decomposition.position(block);
   for (at[y_axis] = grid.blocks[y_axis]; at[y_axis]-- > 0;) {
     for (at[x_axis] = 0; at[x_axis] < grid.blocks[x_axis]; ++at[x_axis]) {
-      const bw::BlockId to = decomposition.block_at(at);
+      const bw::BlockId other = decomposition.block_at(at);
+      const bw::BlockId from = which == Linked::targets ? block : other;
+      const bw::BlockId to = which == Linked::targets ? other : block;
+      const std::int64_t first_twin_row =
+          fold.row_sum + 1 - decomposition.bounds(from).upper[y_axis];
       if (decomposition.ghost_bounds(to).upper[y_axis] <= first_twin_row) return;
       std::vector<Strip> strips;
       add_strips_across(fold, decomposition, from, to, strips);
-      if (!strips.empty()) targets.push_back(to);
+      if (!strips.empty()) linked.push_back(other);
     }
   }
 }
@@ -117,22 +122,27 @@ bw::Links ghost_links(const bw::Decomposition& decomposition, const GhostRoutes&
       near[axis].push_back(positions_near(decomposition, axis, position));
     }
   }
-  return {decomposition.block_count(), [&](bw::BlockId block) {
-            const bw::Coords at = decomposition.position(block);
-            std::vector<bw::BlockId> targets;
-            for (const std::int64_t j : near[y_axis][at[y_axis]]) {
-              for (const std::int64_t i : near[x_axis][at[x_axis]]) {
-                targets.push_back(decomposition.block_at({at[time_axis], at[depth_axis], j, i}));
-              }
-            }
-            std::erase_if(targets, [&](bw::BlockId to) {
-              std::vector<Strip> strips;
-              if (only_seam) add_strips(decomposition, block, to, only_seam, strips);
-              return only_seam && strips.empty();
-            });
-            if (routes.fold) add_targets_across(*routes.fold, decomposition, block, targets);
-            return targets;
-          }};
+  // The links are mutual, except across the fold.
+  const auto linked = [=](Linked which, bw::BlockId block) {
+    const bw::Coords at = decomposition.position(block);
+    std::vector<bw::BlockId> targets;
+    for (const std::int64_t j : near[y_axis][at[y_axis]]) {
+      for (const std::int64_t i : near[x_axis][at[x_axis]]) {
+        targets.push_back(decomposition.block_at({at[time_axis], at[depth_axis], j, i}));
+      }
+    }
+    std::erase_if(targets, [&](bw::BlockId to) {
+      std::vector<Strip> strips;
+      if (only_seam) add_strips(decomposition, block, to, only_seam, strips);
+      return only_seam && strips.empty();
+    });
+    if (routes.fold) add_linked_across(*routes.fold, decomposition, block, which, targets);
+    return targets;
+  };
+  return bw::Links::by_rule(
+      decomposition.block_count(),
+      {bw::to_bytes(std::string("census ghosts"), grid, routes),
+       std::bind_front(linked, Linked::targets), std::bind_front(linked, Linked::sources)});
 }
 
 void send_ghosts(const bw::Box& box,

@@ -86,6 +86,7 @@ class MergeTreeSteps {
 
  private:
   BlockId leader_of(BlockId block, std::size_t level) const;
+  Links::Rule to_leaders(std::size_t level) const;
 
   Decomposition decomposition_;
   PersistenceOptions options_;

@@ -22,12 +22,12 @@ class Collectors {
   // The most collectors that any window has.
   std::int64_t longest_chain() const { return longest_chain_; }
 
-  using Pairs = std::vector<std::pair<BlockId, BlockId>>;
   // Links from each block to the collectors of its snapshots, in any window.
-  Pairs blocks_and_collectors() const;
-  // Links from each collector to the one that is `distance` places later in its window, or in any
-  // window.
-  Pairs collectors_apart(std::int64_t distance, bool across_windows) const;
+  Links::Rule blocks_to_collectors() const;
+  // Links from each collector to those that are 1 to `jumps` times `distance` places later in its
+  // window, or in any window.
+  Links::Rule collectors_apart(std::int64_t distance, std::int64_t jumps,
+                               bool across_windows) const;
 
  private:
   struct Collector {
@@ -36,8 +36,6 @@ class Collectors {
     std::int64_t window;
   };
   std::size_t place_of(std::int64_t snapshot) const;
-  // The blocks at one position along the track axis hold the same snapshots. This numbers them.
-  BlockId holder(std::int64_t row, std::int64_t number) const;
 
   Decomposition decomposition_;
   int axis_;

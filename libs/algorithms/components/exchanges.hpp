@@ -18,7 +18,4 @@ Exchanges collector_exchanges(const SharedSettings& settings);
 SeamPart* seam_part_of(BlockState& state, std::int64_t snapshot, const Block& block,
                        const Settings& settings);
 
-// The links for a list of pairs of a sender and a receiver.
-Links links_of(std::uint32_t block_count, const std::vector<std::pair<BlockId, BlockId>>& pairs);
-
 }  // namespace bw::components

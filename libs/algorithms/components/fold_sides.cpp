@@ -64,6 +64,24 @@ std::vector<BlockId> blocks_across_fold(BlockId block, const Settings& settings)
   return blocks;
 }
 
+std::vector<BlockId> senders_across_fold(BlockId block, const Settings& settings) {
+  const std::optional<Fold>& fold = settings.options.fold;
+  const Decomposition& decomposition = settings.decomposition;
+  if (!fold || !has_row(decomposition.bounds(block), facing_row(*fold))) return {};
+  const int x = decomposition.axes() - 1;
+  Coords last_row(std::vector<std::int64_t>(x + 1));
+  last_row[x - 1] = fold->last_row();
+  Coords position = decomposition.position(block);
+  position[x - 1] = decomposition.position(decomposition.owner(last_row))[x - 1];
+  std::vector<BlockId> senders;
+  for (position[x] = 0; position[x] < decomposition.blocks()[x]; ++position[x]) {
+    const BlockId other = decomposition.block_at(position);
+    if (std::ranges::count(blocks_across_fold(other, settings), block) > 0)
+      senders.push_back(other);
+  }
+  return senders;
+}
+
 FoldSides find_fold_sides(Runs runs, const RunLayout& layout, BlockId block,
                           const Settings& settings) {
   if (!settings.options.fold) return {};

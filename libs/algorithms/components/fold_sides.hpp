@@ -15,6 +15,8 @@ inline bool crosses_fold(const Border& border, const Settings& settings) {
 
 // Those to which the block has exits.
 std::vector<BlockId> blocks_across_fold(BlockId block, const Settings& settings);
+// The blocks for which that function gives `block`.
+std::vector<BlockId> senders_across_fold(BlockId block, const Settings& settings);
 
 struct FoldSides {
   std::vector<Side> exits;

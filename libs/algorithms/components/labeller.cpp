@@ -147,11 +147,4 @@ ComponentOptions detail::with_breaks_of(const Field* field, const Decomposition&
   return options;
 }
 
-Links components::links_of(std::uint32_t block_count,
-                           const std::vector<std::pair<BlockId, BlockId>>& pairs) {
-  std::vector<std::vector<BlockId>> targets(block_count);
-  for (const auto& [from, to] : pairs) targets[from.value].push_back(to);
-  return {block_count, [&](BlockId block) { return targets[block.value]; }};
-}
-
 }  // namespace bw

@@ -55,6 +55,11 @@ struct Settings {
 
   std::int64_t index_of(const Coords& cell) const;
 
+  // Of a rule for links that depends on nothing but these settings.
+  Bytes identity_of(const std::string& rule) const {
+    return to_bytes(rule, decomposition.grid(), options, slides);
+  }
+
   Decomposition decomposition;
   ComponentOptions options;  // with the breaks in order
   Regroup regroup;

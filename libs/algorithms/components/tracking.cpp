@@ -173,39 +173,33 @@ Exchanges collector_exchanges(const SharedSettings& settings) {
   const Collectors& collectors = tracking->collectors();
   Exchanges all{border_exchange(settings)};
   // `send` and `receive` take the Tracking, the state, the outbox or the inbox, and the block.
-  const auto add = [&](const Collectors::Pairs& pairs, auto send, auto receive) {
+  const auto add = [&](const Links::Rule& rule, auto send, auto receive) {
     const auto bound = [&](auto step) {
       return [tracking, step](Labelling& labelling, auto& box, const Block& block) {
         std::invoke(step, *tracking, labelling.state(), box, block);
       };
     };
     all.push_back(
-        {links_of(settings->decomposition.block_count(), pairs), bound(send), bound(receive)});
+        {Links::by_rule(settings->decomposition.block_count(), rule), bound(send), bound(receive)});
   };
 
-  Collectors::Pairs pairs = collectors.blocks_and_collectors();
-  add(pairs, &Tracking::send_parts, &Tracking::join_snapshots);
+  const Links::Rule to_collectors = collectors.blocks_to_collectors();
+  add(to_collectors, &Tracking::send_parts, &Tracking::join_snapshots);
   if (settings->options.keep_labels) {
-    for (auto& [block, collector] : pairs) std::swap(block, collector);
     const auto send = [](auto&, auto& state, auto& outbox, auto&) {
       Tracking::send_labels(state, outbox);
     };
-    add(pairs, send, &Tracking::keep_labels);
+    add(to_collectors.reversed(), send, &Tracking::keep_labels);
   }
   if (tracking->has_predecessors()) {
-    add(collectors.collectors_apart(1, !settings->slides), &Tracking::send_predecessor,
+    add(collectors.collectors_apart(1, 1, !settings->slides), &Tracking::send_predecessor,
         &Tracking::receive_predecessor);
   }
   for (std::int64_t distance = 1; distance < collectors.longest_chain(); distance *= jump_ways) {
-    pairs.clear();
-    for (std::int64_t jump = 1; jump < jump_ways; ++jump) {
-      std::ranges::copy(collectors.collectors_apart(jump * distance, false),
-                        std::back_inserter(pairs));
-    }
     const auto send = [distance](const Tracking& self, auto& state, auto& outbox, auto&) {
       self.send_tracks(state, outbox, distance);
     };
-    add(pairs, send,
+    add(collectors.collectors_apart(distance, jump_ways - 1, false), send,
         [](auto&, auto& state, auto& inbox, auto&) { Tracking::follow_tracks(state, inbox); });
   }
   all.back().receive = [tracking, receive = all.back().receive](

@@ -2,6 +2,7 @@
 // grid. The collector of each box keeps the regions that are complete within it, and sends on only
 // the components that lie on its surface. Labels, if they are wanted, come back down the same way.
 
+#include "algorithms/block_groups.hpp"
 #include "algorithms/components/exchanges.hpp"
 
 namespace bw::components {
@@ -47,6 +48,13 @@ class Level {
     return decomposition_.block_at(position);
   }
 
+  // The collectors of the groups that make up `box`, which is a group of a higher level.
+  std::vector<BlockId> collectors_in(const Box& box) const {
+    std::vector<BlockId> collectors = corners_of_groups(decomposition_, box, extent_);
+    for (BlockId& block : collectors) block = collector_of(block);
+    return collectors;
+  }
+
  private:
   std::optional<int> thinnest_axis() const {
     const Coords& blocks = decomposition_.blocks();
@@ -65,6 +73,20 @@ class Level {
   Coords extent_;  // of a group, in blocks
   std::int64_t number_ = 0;
 };
+
+// From each collector of one level to that of its group in the next.
+Links::Rule to_parents(const Level& below, const Level& above, const Settings& settings) {
+  using Blocks = std::vector<BlockId>;
+  return {settings.identity_of("to level " + std::to_string(above.number())),
+          [=](BlockId block) {
+            return below.collector_of(block) == block ? Blocks{above.collector_of(block)}
+                                                      : Blocks();
+          },
+          [=](BlockId block) {
+            return above.collector_of(block) == block ? below.collectors_in(above.group_of(block))
+                                                      : Blocks();
+          }};
+}
 
 // Passes the labels of the open components down from the join at level 0 to the block's own.
 void finish_labels(BlockState& state) {
@@ -151,19 +173,12 @@ Exchanges tree_exchanges(const SharedSettings& settings) {
   const std::uint32_t block_count = settings->decomposition.block_count();
   Exchanges up{with_own_join(border_exchange(settings), settings)};
   Exchanges down;
-  std::vector<BlockId> children;  // the collectors of the level below
-  for (std::uint32_t block = 0; block < block_count; ++block) children.emplace_back(block);
   for (Level level(settings->decomposition); !level.is_top();) {
-    level = level.parent(settings->options.ways);
-    std::vector<std::pair<BlockId, BlockId>> pairs;
-    for (BlockId& child : children)
-      child = pairs.emplace_back(child, level.collector_of(child)).second;
-    std::ranges::sort(children);
-    children.erase(std::unique(children.begin(), children.end()), children.end());
-    up.push_back(upward(links_of(block_count, pairs), level, settings));
-    if (!settings->options.keep_labels) continue;
-    for (auto& [child, parent] : pairs) std::swap(child, parent);
-    down.push_back(downward(links_of(block_count, pairs), level.number()));
+    const Level below = std::exchange(level, level.parent(settings->options.ways));
+    const Links::Rule rule = to_parents(below, level, *settings);
+    up.push_back(upward(Links::by_rule(block_count, rule), level, settings));
+    if (settings->options.keep_labels)
+      down.push_back(downward(Links::by_rule(block_count, rule.reversed()), level.number()));
   }
   up.insert(up.end(), down.rbegin(), down.rend());
   return up;

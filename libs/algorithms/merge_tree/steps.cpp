@@ -1,6 +1,7 @@
 // The rounds of a merge tree. Each block sweeps its cells and swaps faces with its neighbors. Then
 // the contracted graphs go up a hierarchy of groups, and the final branches come down again.
 
+#include "algorithms/block_groups.hpp"
 #include "sweep.hpp"
 
 namespace bw {
@@ -109,13 +110,15 @@ MergeTreeSteps::MergeTreeSteps(const Decomposition& decomposition, PersistenceOp
 }
 
 Links MergeTreeSteps::face_links() const {
-  return {
-      decomposition_.block_count(), [&](BlockId block) {
-        std::vector<BlockId> targets;
-        for (const auto& [side, neighbor] : neighbors_of(decomposition_, block, options_.breaks))
-          targets.push_back(neighbor);
-        return targets;
-      }};
+  const auto targets_of = [blocks = decomposition_, breaks = options_.breaks](BlockId block) {
+    std::vector<BlockId> targets;
+    for (const auto& [side, neighbor] : neighbors_of(blocks, block, breaks))
+      targets.push_back(neighbor);
+    return targets;
+  };
+  return Links::by_rule(
+      decomposition_.block_count(),
+      {to_bytes(std::string("faces"), decomposition_.grid(), options_.breaks), targets_of});
 }
 
 void MergeTreeSteps::sweep(MergeTree& tree, const Values& values, const Block& block,
@@ -168,20 +171,27 @@ BlockId MergeTreeSteps::leader_of(BlockId block, std::size_t level) const {
   return decomposition_.block_at(position);
 }
 
+Links::Rule MergeTreeSteps::to_leaders(std::size_t level) const {
+  using Blocks = std::vector<BlockId>;
+  const auto targets_of = [*this, level](BlockId block) {
+    return leader_of(block, level) == block ? Blocks{leader_of(block, level + 1)} : Blocks();
+  };
+  const auto sources_of = [*this, level](BlockId block) {
+    if (leader_of(block, level + 1) != block) return Blocks();
+    Box group{decomposition_.position(block), group_shapes_[level + 1]};
+    for (int axis = 0; axis < group.lower.size(); ++axis) group.upper[axis] += group.lower[axis];
+    return corners_of_groups(decomposition_, group, group_shapes_[level]);
+  };
+  return {to_bytes(std::string("to leaders"), decomposition_.grid(), level), targets_of,
+          sources_of};
+}
+
 Links MergeTreeSteps::links_up(std::size_t level) const {
-  return {decomposition_.block_count(), [&](BlockId block) {
-            const bool takes_part = leader_of(block, level) == block;
-            return takes_part ? std::vector{leader_of(block, level + 1)} : std::vector<BlockId>();
-          }};
+  return Links::by_rule(decomposition_.block_count(), to_leaders(level));
 }
 
 Links MergeTreeSteps::links_down(std::size_t level) const {
-  std::vector<std::vector<BlockId>> members(decomposition_.block_count());
-  for (BlockId block; block.value < members.size(); block = block + 1) {
-    if (leader_of(block, level) == block)
-      members[leader_of(block, level + 1).value].push_back(block);
-  }
-  return {decomposition_.block_count(), [&](BlockId block) { return members[block.value]; }};
+  return Links::by_rule(decomposition_.block_count(), to_leaders(level).reversed());
 }
 
 void MergeTreeSteps::send_up(MergeTree& tree, Outbox<Bytes>& outbox) {

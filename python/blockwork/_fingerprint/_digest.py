@@ -684,7 +684,7 @@ class Digest:
         """What is part of the job's plan counts there. An earlier job's result counts by all that decided it."""
         kinds = _kinds(type(value))
         if isinstance(value, _engine.Links):
-            return [value._table()]
+            return [value._fingerprint()]
         if "blockwork.Grid" in kinds:
             return [value.cells, value.blocks, value.ghost, value._periodic_axes, value.windows, value._boundaries]
         if "blockwork.Merged" in kinds:
