@@ -314,6 +314,11 @@ Action wiped_store(World& /*world*/, Machine& victim) {
   return nothing;
 }
 
+Action start_spare(World& /*world*/, Machine& spare) {
+  spare.boot();
+  return [] {};
+}
+
 Action save_soon(World& /*world*/, Machine& victim) {
   if (victim.up()) victim.node()->save_soon();
   return nothing;
@@ -370,6 +375,8 @@ constexpr std::array fault_kinds{
     FaultKind{"wiped-store", 0, false, wiped_store},
     FaultKind{"notice", 0, true, give_notice},
     FaultKind{"notice-to-all", 0, true, give_notice_to_all},
+    FaultKind{"notice-to-one", 0, true, give_notice_to_one},
+    FaultKind{"spare-starts", 0, false, start_spare},
     FaultKind{"save-soon", 1, false, save_soon},
 };
 

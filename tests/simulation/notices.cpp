@@ -60,6 +60,8 @@ Action give_notice_to_all(World& world, Machine& /*victim*/) {
   return take_away(world, machines);
 }
 
+Action give_notice_to_one(World& world, Machine& victim) { return take_away(world, {&victim}); }
+
 // In half of the runs the notices are the only faults, and then the checkers allow them no cost.
 Scenario draw_with_notices(std::uint64_t seed) {
   Random random(mix(seed, first_seed_with_notices));

@@ -38,6 +38,11 @@ class Dealer {
   bool is_checkpoint_open() const { return committer_.checkpoint().has_value(); }
   // Whether the next segment needs a seam that has been dropped, so that the job must roll back.
   bool has_lost_its_seam() const { return has_lost_its_seam_; }
+  bool knows_all_attempts() const { return knows_all_attempts_; }
+  // Whether other machines are already computing all the work that these have.
+  bool can_spare(const std::vector<bool>& leaving) const {
+    return knows_all_attempts_ && table_.has_only_duplicates_on(leaving);
+  }
   // Whether these machines had any work, as far as it knows.
   bool loses_work(const std::vector<bool>& evicted) const {
     return knows_all_attempts_ ? table_.has_attempt_on(evicted)

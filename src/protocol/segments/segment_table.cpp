@@ -181,6 +181,16 @@ const SegmentTable::Attempt* SegmentTable::last_accepted() const {
   return next == segments_.begin() ? nullptr : &std::prev(next)->second.attempts.front();
 }
 
+bool SegmentTable::has_only_duplicates_on(const std::vector<bool>& machines) const {
+  const auto stays = [&](const Attempt& one) { return !is_lost(one, machines); };
+  return std::ranges::all_of(segments_, [&](const auto& entry) {
+    const auto& attempts = entry.second.attempts;
+    return std::ranges::all_of(attempts, [&](const Attempt& one) {
+      return stays(one) || (!one.is_computed() && std::ranges::any_of(attempts, stays));
+    });
+  });
+}
+
 bool SegmentTable::has_attempt_on(const std::vector<bool>& machines) const {
   return std::ranges::any_of(segments_, [&](const auto& entry) {
     return std::ranges::any_of(entry.second.attempts,

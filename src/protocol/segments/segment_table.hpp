@@ -67,6 +67,8 @@ class SegmentTable {
   // The accepted attempts of each machine, by rising window.
   const std::map<MachineId, std::deque<AttemptReport>>& accepted() const { return accepted_; }
   bool has_attempt_on(const std::vector<bool>& machines) const;
+  // Whether each attempt on these machines is still computing, and has a duplicate elsewhere.
+  bool has_only_duplicates_on(const std::vector<bool>& machines) const;
 
  private:
   void accept_anew(const Record& record);

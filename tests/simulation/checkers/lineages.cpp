@@ -46,7 +46,8 @@ class Lineages : public Checker {
   void check_origin(const Record& before, const Record& after) {
     expect(after.view->epoch > before.view->epoch && after.view->rolled_back == after.view->epoch,
            "a lineage begins, and some blocks keep their work of the last");
-    const bool is_from_copy = is_same(after.lasting, before.set_aside.lasting);
+    const bool is_from_copy =
+        is_same(after.lasting, before.set_aside.lasting) && is_same(after.commit, after.lasting);
     if (is_from_copy || is_same(after.commit, before.set_aside.commit)) {
       expect(!before.start_over, "the operator asked for a new start, and got an old commit");
       if (!is_from_copy) check_is_whole(*after.commit);  // lasting.cpp checks a copy

@@ -3,6 +3,7 @@
 
 #include <gtest/gtest.h>
 
+#include "known_issue.hpp"
 #include "run.hpp"
 
 namespace bw::sim {
@@ -103,6 +104,63 @@ TEST(Sliding, DeathsWithReplacementsCostLessThanAQuarter) {
     scenario.late[12 + death] = 2500ms * (death + 1);
   }
   EXPECT_LT(Story(scenario).took(), 1.25 * usual);
+}
+
+// Windows of so many seconds, and no others, for a team of two machines each.
+Scenario two_teams(Duration window_time, const char* fault) {
+  Scenario scenario = long_record(4, 2, 2 * window_time);
+  scenario.faults = {{.kind = fault, .wait = 500ms, .machine = 3}};
+  return scenario;
+}
+
+// Its team is too slow to end its window within the grace, so the other team has begun it too.
+TEST(Sliding, AMachineThatLeavesCostsNoRecoveryIfOthersAlreadyComputeItsWindow) {
+  for (const Recovery recovery : {Recovery::replay, Recovery::rollback}) {
+    Scenario scenario = two_teams(5500ms, "notice-to-one");
+    scenario.settings.recovery = recovery;
+    sim::Run run(scenario, false);
+    run.world().machines[3].slowness = 5;
+    const RunResult result = run.finish();
+    EXPECT_FALSE(result.violation) << result.violation->text;
+    EXPECT_TRUE(result.events.contains("duplicate") && result.events.contains("gone:left"));
+    EXPECT_EQ(run.world().ledger.record()->counters.recoveries, 0);
+  }
+}
+
+TEST(Sliding, AJobEndsInSpiteOfNoticesToAllIfItsLastWindowsEndWithinTheGrace) {
+  EXPECT_TRUE(Story(two_teams(15s, "notice-to-all")).record().is_done());
+}
+
+// Shows an open bug, which is that a checker says this. Any other failure is unexpected.
+void expect_violation(const Scenario& scenario, const std::string& text, std::string_view page) {
+  const std::optional<Violation> violation = sim::Run(scenario, false).finish().violation;
+  ASSERT_TRUE(!violation || violation->text.ends_with(text)) << violation->text;
+  known_issue(page, [&] { EXPECT_FALSE(violation); });
+}
+
+TEST(Sliding, MachinesAreLetGoThoughTheirWindowsOutlastTheGrace) {
+  expect_violation(two_teams(25s, "notice-to-all"), "was not let go within its grace",
+                   "a-window-that-outlasts-the-grace-gets-no-verdict");
+}
+
+// A machine commits over a thousand pieces alone, and is then joined by a distant one.
+Scenario late_second_replica() {
+  Scenario scenario = long_record(2, 1500, 20ms);
+  scenario.hardware.latency = 40ms;
+  scenario.hardware.spares = 1;
+  scenario.settings.machines = 1;
+  scenario.faults = {{.kind = "spare-starts", .wait = 24s, .machine = 1, .lasts = 0s}};
+  return scenario;
+}
+
+TEST(Sliding, ALongLogOfSmallPiecesSoonGetsItsSecondReplica) {
+  EXPECT_TRUE(Story(late_second_replica()).record().is_done());
+}
+
+TEST(Sliding, SoDoesOneWhosePiecesAreFetchedOneAtATime) {
+  Scenario scenario = late_second_replica();
+  scenario.settings.output_window_bytes = 1;
+  expect_violation(scenario, "have one live replica", "a-repair-of-one-piece-at-a-time-is-slow");
 }
 
 // Each death strikes the writer, which has had the output for longest, soon after it got that role.
