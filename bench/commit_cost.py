@@ -1,8 +1,9 @@
-"""The processor time that a commit takes for each GiB of state, beside what the kernel alone needs."""
+"""The time that a commit takes for each GiB of state, beside what the kernel and the disk alone need."""
 import os
 import socket
 import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 from drill import LAYOUT, answer, on_blockwork
 from harness import SCRATCH, alternate, processor_seconds, row
@@ -12,8 +13,12 @@ GIB_IN_A_ROUND = 0.5
 FEW_ROUNDS, MANY_ROUNDS = 2, 8
 
 
+def drill_of(rounds):
+    return f"--blocks 8,8,8 --rounds {rounds} --state-bytes 1048576 --ghost-bytes 256"
+
+
 def cost_of_job(rounds, commit):
-    drill = f"--blocks 8,8,8 --rounds {rounds} --state-bytes 1048576 --ghost-bytes 256"
+    drill = drill_of(rounds)
     answer(drill)  # It is cached, so that the reference's time is not counted below.
     before = processor_seconds()
     on_blockwork(drill, f"{LAYOUT} --commit {commit}")
@@ -27,6 +32,34 @@ def cost_of_commits():
 
     saved_gib = (MANY_ROUNDS - FEW_ROUNDS) * GIB_IN_A_ROUND
     return (cost_of_more_rounds("every") - cost_of_more_rounds("auto")) / saved_gib
+
+
+def seconds_of_commits():
+    few, many = (on_blockwork(drill_of(rounds), f"{LAYOUT} --commit every") for rounds in (FEW_ROUNDS, MANY_ROUNDS))
+    return (many - few) / ((MANY_ROUNDS - FEW_ROUNDS) * GIB_IN_A_ROUND)
+
+
+def seconds_of_disk():
+    """Four machines each write and sync their two replicas of a round, and then delete those of the last."""
+    blob = os.urandom(4 << 20)
+    rounds = MANY_ROUNDS - FEW_ROUNDS
+
+    def save(machine):
+        paths = [SCRATCH / f"replicas-{machine}-{number}" for number in range(rounds + 1)]
+        for last, path in zip(paths, paths[1:]):
+            with open(path, "wb", buffering=0) as file:
+                for _ in range(int(2 * GIB_IN_A_ROUND * 2**30) // 4 // len(blob)):
+                    file.write(blob)
+                    # This starts the writeback.
+                    os.posix_fadvise(file.fileno(), file.tell() - len(blob), len(blob), os.POSIX_FADV_DONTNEED)
+                os.fdatasync(file.fileno())
+            last.unlink(missing_ok=True)
+        paths[-1].unlink()
+
+    start = time.monotonic()
+    with ThreadPoolExecutor(4) as pool:
+        list(pool.map(save, range(4)))
+    return (time.monotonic() - start) / (rounds * GIB_IN_A_ROUND)
 
 
 def floor():
@@ -61,3 +94,7 @@ def compare():
     ours, least = alternate(cost_of_commits, floor)
     row("processor time of a commit, for each GiB of state", f"{ours}; two files and a bare socket {least}",
         f"at most {TARGET_SECONDS} s", ours.median <= TARGET_SECONDS)
+    ours, disk = alternate(seconds_of_commits, seconds_of_disk)
+    ratio = ours.median / disk.median
+    row("time of a commit, for each GiB of state", f"{ours}; the disk alone {disk}; {ratio:.2f} times",
+        "at most 1.15 times", ratio <= 1.15)

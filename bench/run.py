@@ -19,6 +19,7 @@ import detection
 import drill
 import eddies
 import grids
+import idle
 import labelling
 import lasting
 import long_records
@@ -46,7 +47,7 @@ BENCHMARKS = {
     "thresholds": atlas.thresholds, "atlas": atlas.additions, "append": append.one_day,
     "tracks": trajectories.run,
     "death": eddies.death, "even": drill.even, "hot": drill.hot, "commits": drill.commits,
-    "all-reduce": drill.all_reduce, "commit-cost": commit_cost.compare,
+    "all-reduce": drill.all_reduce, "commit-cost": commit_cost.compare, "idle": idle.compare,
     "recovery": drill.recovery, "merges": script("merges.py"), "python": script("python_stencil.py"),
     "compressed": reading.compressed, "uncompressed": reading.uncompressed, "slow-storage": reading.slow,
     "s3-census": objects.census, "s3-mean": objects.mean,

@@ -69,6 +69,8 @@ class Machines {
   SharedArray<std::atomic<bool>> is_pending_{0};        // by fault
   ProcessGauge launcher_gauge_{getpid()};
   Clock::time_point next_measurement_{};
+  std::uint64_t last_claimed_bytes_ = 0;
+  bool is_memory_steady_ = false;  // unchanged and far from the limit, so it is measured less often
   WorkerProfiles profiles_;
   std::optional<ActivitySampler> sampler_;  // once the nodes have started
   Profile profile_;

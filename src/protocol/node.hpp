@@ -29,10 +29,13 @@ class Node {
   // `known` is a record that the ledger has held, however long ago. It saves reading the ledger.
   // `peer` is the node that it came from, if one did.
   void start(std::optional<Record> known = {}, std::optional<Address> peer = {});
-  void tick();  // Call it every Timeouts::tick.
+  // Returns the time until the next call, which is Timeouts::tick unless the node rests.
+  Duration tick();
 
   void on_message(NodeMessage message);
-  void on_probe(const Probe& probe);  // a datagram, which the host has answered if it asks
+  // A datagram, which the host has answered if it asks. The host keeps these until just before the
+  // next tick, which saves waking the node for each. `age` says for how long it has kept this one.
+  void on_probe(const Probe& probe, Duration age);
   void on_broken(const Address& node, Lane lane);
 
   void on_worker_message(std::uint16_t slot, FromWorker message);
@@ -55,6 +58,9 @@ class Node {
   void for_each_transfer(const std::function<void(Transfer&)>& visit);
   void measure_congestion();
   bool is_idle() const;
+  bool has_work() const;
+  bool is_quiet();
+  void stir();
   bool wants_commit() const;
   void begin_incarnation();
   void configure_workers();
@@ -103,8 +109,10 @@ class Node {
   };
   std::optional<Notice> notice_;
   CongestionTracker congestion_;
-  Time worked_at_{};  // when the workers last ran a callback or reported, or bulk data last came
-  Heartbeat sent_;    // the last heartbeat
+  Time worked_at_{};   // when the workers last ran a callback or reported, or bulk data last came
+  Time stirred_at_{};  // when anything but probes, heartbeats and their replies last happened
+  Duration rest_{};    // by how much the next tick has been put off
+  Heartbeat sent_;     // the last heartbeat
   Time sent_at_{};
   bool is_published_ = false;
 };

@@ -44,8 +44,11 @@ struct Timeouts {
 
   // ---- Failure detection
 
-  // The host calls Node::tick this often.
+  // The host calls Node::tick this often. A node in which nothing happens rests: it asks only for
+  // the ticks that its probes and heartbeats need. One that has blocks first waits for the second
+  // time, since its ticks also measure how long the callbacks take.
   static constexpr Duration tick = 25ms;
+  static constexpr Duration quiet_before_rest = 1s;
   // An observer probes a machine this often while it answers, and at every tick once it does not.
   constexpr Duration probe_interval() const { return std::clamp(failure / 15, tick, 4 * tick); }
   // The shortest silence for which a machine is evicted while the others are idle. A longer failure

@@ -7,7 +7,7 @@ namespace {
 
 // A short job gets a few hundred samples of each worker, and a long one costs next to nothing.
 constexpr double min_interval_seconds = 0.003;
-constexpr double max_interval_seconds = 0.05;
+constexpr double max_interval_seconds = 0.25;
 constexpr double samples_so_far = 200;
 
 }  // namespace

@@ -48,7 +48,7 @@ TEST(ProbeSocket, AnswersWhileItsProcessIsBusyButNotWhileThatIsStopped) {
   const Fd port_holder = listen_on("127.0.0.1", {});
   const Endpoint address = bound_endpoint(port_holder.get());
   const pid_t child = spawn({}, [&] {
-    ProbeSocket probes(secret, answerer, address, [](const Probe&) {});
+    ProbeSocket probes(secret, answerer, address);
     probes.set_idle(true);
     while (true) pause();
   });

@@ -30,6 +30,11 @@ class LeaderElection {
   void tick();
 
   bool is_successor() const;
+  // The coordinator has answered lately, and can do its work.
+  bool is_content() const {
+    return !broken_ && !is_paused_ &&
+           context_.now - effective_at_ < context_.heartbeat_timeout() / 3;
+  }
   Duration time_since_heard() const { return context_.now - heard_at_; }
   // How much of its failure timeout the coordinator has used up.
   Duration coordinator_silence() const {

@@ -33,26 +33,38 @@ void Prober::on_view(std::shared_ptr<const View> view, std::vector<NodeInfo> par
   tick(is_idle_);
 }
 
-void Prober::on_probe(const Probe& probe, bool is_datagram) {
+void Prober::on_probe(const Probe& probe, bool is_datagram, Duration age) {
   const auto found = subjects_.find(probe.from);
   if (found == subjects_.end()) return;
   Subject& subject = found->second;
-  subject.heard_at = context_.now;
+  const Time arrived_at = context_.now - age;
+  subject.heard_at = std::max(subject.heard_at, arrived_at);
   if (!probe.is_answer) return;
   // A path's first answer may be slow for reasons that do not come again.
   if (std::exchange(subject.has_answered, true))
-    measure(std::max(waited_for(subject), is_datagram ? context_.now - probe.sent_at : 0s));
+    measure(std::max(waited_for(subject), is_datagram ? context_.now - probe.sent_at : 0s) - age);
   subject.waiting_since.reset();
-  subject.answered_at = context_.now;
+  subject.answered_at = std::max(subject.answered_at, arrived_at);
   subject.is_idle = probe.is_idle;
-  if (is_datagram) subject.datagram_answered_at = context_.now;
+  if (is_datagram) subject.datagram_answered_at = arrived_at;
 }
 
-void Prober::tick(bool is_idle) {
+Time Prober::due_at() const {
+  const Duration interval = context_.timeouts().probe_interval();
+  Time due = context_.now + interval;
+  for (const auto& [instance, subject] : subjects_) {
+    if (subject.waiting_since || subject.is_witness || !answers_datagrams(subject))
+      return context_.now;
+    due = std::min(due, subject.probed_at + interval);
+  }
+  return due;
+}
+
+void Prober::tick(bool is_idle, Duration rest) {
   is_idle_ = is_idle;
   const Duration elapsed = context_.now - std::exchange(ticked_at_, context_.now);
   longest_delay_ *= 1 - Seconds(elapsed) / Timeouts::max_rtt;
-  if (!subjects_.empty()) measure(elapsed - Timeouts::tick);
+  if (!subjects_.empty()) measure(elapsed - Timeouts::tick - rest);
   choose_subjects();
   for (auto& [instance, subject] : subjects_) {
     report(subject, judge(subject));

@@ -18,8 +18,11 @@ class Prober {
 
   // `partners` are probed besides the neighbors: the coordinator by its successors, and they by it.
   void on_view(std::shared_ptr<const View> view, std::vector<NodeInfo> partners);
-  void on_probe(const Probe& probe, bool is_datagram);
-  void tick(bool is_idle);
+  void on_probe(const Probe& probe, bool is_datagram, Duration age = {});
+  // `rest` is by how much the node has put this tick off.
+  void tick(bool is_idle, Duration rest = {});
+  // When it next needs a tick. That is at once unless every probe has been answered.
+  Time due_at() const;
 
   // How long ago the node last answered. It is zero unless the node is probed here, and is late.
   Duration silence_of(NodeInstanceId node) const;

@@ -55,10 +55,7 @@ class NodeProcess final : public NodeHost {
         lasting_setup_(job.lasting),
         orphaned_stores_(job.lasting.reads_orphaned_stores ? open_orphaned_stores(post())
                                                            : nullptr),
-        probes_(job.secret, self_.instance, bound_endpoint(listening.get()),
-                [this](const Probe& probe) {
-                  asio::post(io_, [this, probe] { node_.on_probe(probe); });
-                }),
+        probes_(job.secret, self_.instance, bound_endpoint(listening.get())),
         transport_(
             io_, job.secret, gauge_[0], node_name(self_.address), std::move(listening),
             [this](const Bytes& body) { receive(from_bytes<NodeMessage>(body)); },
@@ -79,7 +76,7 @@ class NodeProcess final : public NodeHost {
   void run(const Joining& joining) {
     note(Event::node_started, node_name(self_.address));
     node_.start(joining.record, joining.peer);
-    schedule_tick();
+    schedule_tick(Timeouts::tick);
     if (has_own_launcher_) listen_to_launcher();
     io_.run();
   }
@@ -101,6 +98,7 @@ class NodeProcess final : public NodeHost {
     probes_.send(tcp_endpoint(node.host, node.port), probe);
   }
   void set_idle(bool is_idle) override { probes_.set_idle(is_idle); }
+  void tick_soon() override { ticker_.cancel(); }  // which runs its handler
   std::uint64_t take_arrived_bytes() override { return gauge_[0].take_arrived_bytes(); }
   Congestion take_measured_congestion() override { return gauge_[0].take_measured(); }
   void allow_for(Congestion congestion) override { gauge_[0].allow_for(congestion); }
@@ -176,17 +174,19 @@ class NodeProcess final : public NodeHost {
     });
   }
 
-  void schedule_tick() {
-    ticker_.expires_after(Timeouts::tick);
-    ticker_.async_wait([this](const asio::error_code&) {
+  void schedule_tick(Duration wait) {
+    ticker_.expires_after(wait);
+    ticker_.async_wait([this, rest = wait - Timeouts::tick](const asio::error_code&) {
+      for (const ProbeSocket::Arrival& one : probes_.take_arrivals())
+        node_.on_probe(one.probe, Clock::now() - one.at);
       handle_stop_request();
       if (memory_.is_filling_up()) malloc_trim(0);  // Free the buffers that checkpoints have used.
-      workers_.tick();
-      node_.tick();
+      workers_.tick(rest);
+      const Duration next_wait = node_.tick();
       pass_on_record();
       pass_on_output();
       if (greeter_) greeter_->tick(node_.record());
-      schedule_tick();
+      schedule_tick(next_wait);
     });
   }
 

@@ -133,17 +133,19 @@ void Workers::kill_all() {
   for (const pid_t pid : std::exchange(dying_, {})) waitpid(pid, nullptr, 0);
 }
 
-void Workers::tick() {
+void Workers::tick(Duration rest) {
   std::erase_if(dying_, [](pid_t pid) { return waitpid(pid, nullptr, WNOHANG) != 0; });
   for (std::size_t slot = 0; slot < processes_.size(); ++slot) {
     if (processes_[slot].hung_up && check_exit(slot)) return;
   }
-  sample_processors();
+  sample_processors(rest);
 }
 
-void Workers::sample_processors() {
+void Workers::sample_processors(Duration rest) {
   const Clock::time_point now = Clock::now();
   ProcessorGauge::Sample sample{.elapsed = now - std::exchange(sampled_at_, now)};
+  // A callback that began at the end of a rest must not seem to have been starved during it.
+  sample.elapsed = std::max(sample.elapsed - rest, std::min(sample.elapsed, Timeouts::tick));
   // What the node and the launcher take, to coordinate or to write the output, is the job's too.
   Duration own = processor_time_of(getpid()).value_or(Duration());
   if (machine_.has_own_launcher) own += processor_time_of(getppid()).value_or(Duration());

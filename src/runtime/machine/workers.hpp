@@ -24,7 +24,7 @@ class Workers {
   WorkerSample sample(std::uint16_t slot) const;
   KernelSample ask_kernel(std::uint16_t slot);
   ProcessorUse processor_use() const { return processors_.use(); }
-  void tick();  // Call this at every tick of the node.
+  void tick(Duration rest);  // Call this at every tick of the node, which it had put off by `rest`.
 
  private:
   struct Process {
@@ -37,7 +37,7 @@ class Workers {
 
   std::uint16_t start_one(std::uint16_t slot, const InputMemory& memory, const RingMesh& mesh);
   void kill_all();
-  void sample_processors();
+  void sample_processors(Duration rest);
   bool check_exit(std::uint16_t slot);
   void lose_for_lack_of_memory(std::uint16_t slot);
   void lose(const std::string& what, std::optional<Crash> crash);

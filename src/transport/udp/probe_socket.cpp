@@ -6,10 +6,8 @@
 
 namespace bw {
 
-ProbeSocket::ProbeSocket(const Secret& secret, NodeInstanceId self, const Endpoint& local,
-                         OnProbe on_probe)
+ProbeSocket::ProbeSocket(const Secret& secret, NodeInstanceId self, const Endpoint& local)
     : codec_(secret, self),
-      on_probe_(std::move(on_probe)),
       socket_(socket(local.protocol().family(), SOCK_DGRAM | SOCK_CLOEXEC, 0)) {
   // Queues that heed this mark let a probe pass the job's bulk traffic.
   const int low_delay = IPTOS_LOWDELAY;
@@ -45,8 +43,15 @@ void ProbeSocket::receive() {
     if (!probe) continue;
     sender.resize(size);
     if (!probe->is_answer) send(sender, probe->answer(is_idle_));
-    on_probe_(*probe);
+    const std::scoped_lock lock(mutex_);
+    if (arrivals_.size() < max_arrivals)
+      arrivals_.push_back({*probe, std::chrono::steady_clock::now()});
   }
+}
+
+std::vector<ProbeSocket::Arrival> ProbeSocket::take_arrivals() {
+  const std::scoped_lock lock(mutex_);
+  return std::exchange(arrivals_, {});
 }
 
 }  // namespace bw

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <mutex>
 #include <thread>
 
 #include "transport/sockets.hpp"
@@ -14,24 +15,31 @@ namespace bw {
 // stops whenever the process does.
 class ProbeSocket {
  public:
-  using OnProbe = std::function<void(const Probe&)>;
+  struct Arrival {
+    Probe probe;
+    std::chrono::steady_clock::time_point at;
+  };
 
-  // If the port is taken, this does nothing, like a network that loses every datagram. `on_probe`
-  // runs on the socket's thread, for each answer and for each probe that has been answered.
-  ProbeSocket(const Secret& secret, NodeInstanceId self, const Endpoint& local, OnProbe on_probe);
+  // If the port is taken, this does nothing, like a network that loses every datagram.
+  ProbeSocket(const Secret& secret, NodeInstanceId self, const Endpoint& local);
   ~ProbeSocket();
 
   void send(const Endpoint& to, const Probe& probe);
   void set_idle(bool is_idle) { is_idle_ = is_idle; }
+  // The answers that have come since the last call, and the probes that have been answered.
+  std::vector<Arrival> take_arrivals();
 
  private:
+  static constexpr std::size_t max_arrivals = 1 << 16;  // Any more count as lost.
+
   void receive();
 
   ProbeCodec codec_;
-  OnProbe on_probe_;
   Fd socket_;
   std::atomic<bool> is_idle_ = false;
   std::atomic<bool> is_closing_ = false;
+  std::mutex mutex_;
+  std::vector<Arrival> arrivals_;
   std::thread thread_;
 };
 

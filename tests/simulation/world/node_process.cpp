@@ -49,7 +49,12 @@ void NodeProcess::start() {
 
 void NodeProcess::tick() {
   world_.timeline.after(Timeouts::tick, *this, [this] { tick(); });
-  node_->tick();
+  until_tick_ -= Timeouts::tick;
+  if (until_tick_ < Timeouts::tick / 2) {
+    for (const auto& [probe, at] : std::exchange(arrivals_, {}))
+      node_->on_probe(probe, world_.now() - at);
+    until_tick_ = node_->tick();
+  }
   writer_.tick();
 }
 
@@ -128,7 +133,7 @@ void NodeProcess::send_probe(const Address& node, const Probe& probe) {
     NodeProcess& peer = *to.node();
     if (peer.info.instance != probe.to) return;
     if (!probe.is_answer) peer.send_probe(info.address, probe.answer(peer.is_idle_));
-    peer.node_->on_probe(probe);
+    peer.arrivals_.emplace_back(probe, world_.now());
   });
 }
 

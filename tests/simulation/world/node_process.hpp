@@ -63,6 +63,7 @@ class NodeProcess final : public Process, private NodeHost {
     return worker_group_.at(slot)->kernel_sample();
   }
   ProcessorUse processor_use() override;
+  void tick_soon() override { until_tick_ = {}; }
   void output_grew(const OutputNews& news) override;
   void ended(const Record& record) override;
   void published(const Published& word) override;
@@ -78,6 +79,8 @@ class NodeProcess final : public Process, private NodeHost {
   std::map<std::pair<Address, Lane>, Connection*> connections_;
   std::deque<WorkerProcess> workers_;
   std::vector<WorkerProcess*> worker_group_;
+  std::vector<std::pair<Probe, Time>> arrivals_;
+  Duration until_tick_{};
   bool ended_ = false;
   bool is_idle_ = false;
   bool is_published_ = false;
