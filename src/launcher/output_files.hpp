@@ -60,6 +60,7 @@ class OutputFiles {
   std::uint64_t progress() const;
 
  private:
+  void choose_runners();
   void keep_following(const std::stop_token& stop);
   bool seek(Hash head);
   std::optional<Bytes> read_piece(std::size_t index, const OnAbsent& on_absent);
@@ -86,11 +87,14 @@ class OutputFiles {
   // The stage for which garbage has been removed, unless the log has lost pieces since.
   std::optional<GarbageRule::Stage> collected_;
 
+  bool has_errands_ = false;
+
   std::mutex mutex_;
   std::condition_variable_any head_changed_;
-  std::optional<Record> record_;  // guarded by `mutex_`
-  Hash head_;                     // guarded by `mutex_`
-  std::jthread follower_;         // while it runs, it alone uses the members above the mutex
+  std::optional<Record> record_;          // guarded by `mutex_`
+  std::optional<StripeHolders> holders_;  // guarded by `mutex_`
+  Hash head_;                             // guarded by `mutex_`
+  std::jthread follower_;  // while it runs, it alone uses the members above the mutex
 };
 
 }  // namespace bw

@@ -27,7 +27,15 @@ std::optional<Address> StripeReader::share_port(Serve serve) {
   return messenger_->address();
 }
 
+void StripeReader::open_spare_port() {
+  const int others = job_.workers + 1 + (job_.joining.greets_on >= 0 ? 1 : 0);
+  if (network_.last_port != 0 && network_.last_port - network_.first_port < others) return;
+  const std::lock_guard lock(mutex_);
+  if (!stream_) open();
+}
+
 void StripeReader::close_port() {
+  errands_.set_messenger(nullptr);
   if (messenger_) messenger_->stop();  // without the lock, which its thread takes
   const std::lock_guard lock(mutex_);
   serve_ = {};
@@ -44,20 +52,24 @@ bool StripeReader::open() {
   stream_.emplace(messenger_->address(), job_.settings.output_window_bytes,
                   std::bind_front(&Messenger::send, messenger_.get()));
   const auto on_broken = [this](const Address& node) {
+    errands_.on_broken(node);
     const std::lock_guard lock(mutex_);
     stream_->on_broken(node, lease_clock());
   };
   const auto on_tick = [this](bool is_arriving) {
+    errands_.tick();
     const std::lock_guard lock(mutex_);
     if (is_arriving) stream_->on_arrival(lease_clock());
     stream_->tick(lease_clock());
   };
+  errands_.set_messenger(messenger_.get());
   messenger_->start({std::bind_front(&StripeReader::on_message, this), on_broken, on_tick});
   return true;
 }
 
 // A blob that does not match its checksum counts as one that the sender does not have.
 void StripeReader::on_message(NodeMessage message) {
+  if (auto* done = std::get_if<ErrandDone>(&message)) return errands_.on_done(std::move(*done));
   if (const auto* wanted = std::get_if<BlobsWanted>(&message)) {
     std::unique_lock lock(mutex_);
     const Serve serve = serve_;

@@ -4,6 +4,7 @@
 
 #include <condition_variable>
 
+#include "launcher/errand_sender.hpp"
 #include "protocol/piece_stream.hpp"
 #include "runtime/machine/setup.hpp"
 
@@ -30,6 +31,10 @@ class StripeReader {
   std::optional<Address> share_port(Serve serve);
   void close_port();  // No other thread may be calling set_holders.
 
+  // Errands use it too. This opens it, unless that could leave a worker without a port.
+  void open_spare_port();
+  ErrandSender& errands() { return errands_; }
+
  private:
   bool open();
   void on_message(NodeMessage message);
@@ -40,6 +45,7 @@ class StripeReader {
   std::condition_variable arrived_;
   Hash awaited_;
   Serve serve_;
+  ErrandSender errands_;
   std::optional<PieceStream> stream_;
   std::unique_ptr<Messenger> messenger_;  // last, since its thread uses the others
 };

@@ -39,6 +39,16 @@ Hash md5_in_etag(const std::string& etag) {
           std::stoull(digits.substr(16), nullptr, 16)};
 }
 
+Hash md5_of_parts(std::span<const Hash> md5s) {
+  std::string digests;
+  for (const Hash& md5 : md5s) {
+    for (const std::uint64_t half : {md5.high, md5.low}) {
+      for (int shift = 56; shift >= 0; shift -= 8) digests += static_cast<char>(half >> shift);
+    }
+  }
+  return md5_of(Bytes::copy_of(digests));
+}
+
 void put_all(std::span<const std::pair<std::string, Bytes>> urls_and_contents) {
   std::vector<objects::Request> requests;
   for (const auto& [url, contents] : urls_and_contents) {
@@ -78,7 +88,7 @@ std::vector<std::string> urls_under(const Destination& destination, const std::s
 
 void empty_attempt(const Destination& destination, const std::string& attempt_prefix) {
   const objects::Client client;
-  if (destination.format() != Format::zarr) {  // those of a BucketJoiner
+  if (destination.format() != Format::zarr) {  // those in which other machines make ranges
     for (const objects::Upload& one : client.list_uploads(attempt_prefix)) client.abort_upload(one);
   }
   std::vector<std::string> urls = urls_under(destination, attempt_prefix);

@@ -20,7 +20,13 @@ std::string beside(const Destination& destination, const std::string& name);
 
 // A store's ETag is mostly the MD5 of the object, so that is the checksum of a staged part.
 Hash md5_of(const Bytes& bytes);
-Hash md5_in_etag(const std::string& etag);  // zero if it does not look like one
+Hash md5_in_etag(const std::string& etag);      // zero if it does not look like one
+Hash md5_of_parts(std::span<const Hash> md5s);  // which S3 gives an upload as its ETag
+
+// How many parts of this size a writer handles at once.
+inline std::size_t parts_in_memory(std::uint64_t part_bytes) {
+  return std::max<std::size_t>(2, (128 << 20) / part_bytes);
+}
 
 // Sends many requests at once. A DELETE of what is absent succeeds.
 void put_all(std::span<const std::pair<std::string, Bytes>> urls_and_contents);

@@ -4,6 +4,7 @@
 
 #include <atomic>
 #include <blockwork/detail/appending.hpp>
+#include <blockwork/detail/errands.hpp>
 #include <blockwork/io/attributes.hpp>
 
 #include "io/output/staging_area.hpp"
@@ -46,6 +47,9 @@ class Destination {
   const detail::Succession& succession() const { return succession_; }
   void set_succession(detail::Succession succession) { succession_ = std::move(succession); }
 
+  const detail::ErrandRunners& runners() const { return runners_; }
+  void set_runners(detail::ErrandRunners runners) { runners_ = std::move(runners); }
+
   // That of the Occupant which this job has published, once it has.
   const std::string& stamp() const { return stamp_; }
   void set_stamp(std::string stamp) const { stamp_ = std::move(stamp); }
@@ -72,6 +76,7 @@ class Destination {
   std::map<std::string, std::string> own_settings_;  // which replace the job's
   OutputContext context_;
   detail::Succession succession_;
+  detail::ErrandRunners runners_;
   std::unique_ptr<StagingArea> area_;
   mutable std::string stamp_;
   mutable std::string stamp_of_draft_;

@@ -1,5 +1,6 @@
 // A single file in an object store. Its seal is in its metadata, which is given when the upload
-// begins. So that happens only once all parts are known.
+// begins. So its ranges are first gathered in the attempt, and the store copies them at the end.
+// But a Parquet table has its seal inside, and its ranges go straight into the upload.
 
 #include <fcntl.h>
 #include <fmt/format.h>
@@ -9,16 +10,15 @@
 #include "base/arithmetic.hpp"
 #include "base/threads.hpp"
 #include "io/output/bucket_draft.hpp"
-#include "io/output/bucket_joiner.hpp"
 #include "io/output/bucket_late_pieces.hpp"
 #include "io/output/files.hpp"
+#include "io/output/parquet/inner_seal.hpp"
 #include "io/output/piece.hpp"
 #include "io/output/seal.hpp"
 
 namespace bw::io {
 namespace {
 
-constexpr std::int64_t max_buffered_bytes = 128 << 20;
 constexpr const char* label_header = "x-amz-meta-blockwork";
 constexpr const char* note_header = "x-amz-meta-blockwork-append";
 constexpr std::size_t max_note_bytes = 1500;  // S3 allows 2 KB for all of the metadata
@@ -34,8 +34,7 @@ std::int64_t part_bytes_for(const Destination& destination, std::int64_t size,
 // Calls `visit` with the index and the offset of each part of a file of this size.
 void for_each_part(std::int64_t size, std::int64_t step,
                    const std::function<void(std::size_t, std::int64_t)>& visit) {
-  in_parallel(std::max<std::int64_t>(1, divide_up(size, step)),
-              std::max<std::int64_t>(2, max_buffered_bytes / step),
+  in_parallel(std::max<std::int64_t>(1, divide_up(size, step)), parts_in_memory(step),
               [&](std::size_t index) { visit(index, static_cast<std::int64_t>(index) * step); });
 }
 
@@ -48,14 +47,10 @@ std::string label_of(const objects::Object& file) {
   return objects::send_one({"HEAD", file.url}, {}).header(label_header);
 }
 
-Hash md5_of_parts(const std::map<std::size_t, Hash>& parts) {
-  std::string digests;
-  for (const auto& [index, md5] : parts) {
-    for (const std::uint64_t half : {md5.high, md5.low}) {
-      for (int shift = 56; shift >= 0; shift -= 8) digests += static_cast<char>(half >> shift);
-    }
-  }
-  return md5_of(Bytes::copy_of(digests));
+bool etag_confirms_seal(const Destination& destination, const objects::Object& file) {
+  if (destination.format() == Format::parquet)
+    return parquet::etag_confirms_inner_seal(destination, file);
+  return label_of(file) == label_for(destination, md5_in_etag(file.etag));
 }
 
 class FileDraft final : public BucketDraft {
@@ -64,42 +59,116 @@ class FileDraft final : public BucketDraft {
             std::int64_t max_parts)
       : BucketDraft(destination, std::move(area), std::move(attempt)), max_parts_(max_parts) {}
 
+  // Nobody knows how long a Parquet file will be. After 46 GB its parts double with every 500, so
+  // that they can come to 4 TB.
+  std::int64_t bytes_of_range(std::int64_t index) const override {
+    constexpr std::int64_t steps = 20;
+    constexpr std::int64_t doublings = 9;
+    if (!has_footer_) return range_bytes;
+    if (index >= max_parts_) destination_.fail("it would be too large for one object");
+    return range_bytes << std::max<std::int64_t>(
+               0, index * steps / max_parts_ + 1 + doublings - steps);
+  }
+
   void put_range(std::int64_t index, const Part& part) override {
-    Part gathered = gather(part);
+    if (has_footer_) {
+      const Bytes bytes = read_part(destination_, part);
+      put_in_upload(index, [&](int number) { return store_part(upload_, number, bytes); });
+    } else {
+      note_range(index, gather(part));
+    }
+  }
+
+  bool join_range(std::int64_t index, std::span<const Slice> slices) override {
+    return make_range(index, by_errand(slices));
+  }
+
+  // The copy's ETag stands for its bytes, which it does if the earlier file's confirms its seal.
+  bool keep_range(std::int64_t index, std::int64_t offset) override {
+    asking_the_store(destination_, [&] {
+      std::call_once(has_found_kept_, [&] {
+        const std::optional<objects::Object> file = client_.head(destination_.path());
+        if (file && etag_confirms_seal(destination_, *file)) kept_from_ = file;
+      });
+    });
+    const auto copy = [&](const objects::Upload& upload, int number) -> std::optional<StoredPart> {
+      const std::int64_t size = bytes_of_range(index);
+      const objects::Part part = client_.copy_part(upload, number, *kept_from_, offset, size);
+      if (md5_in_etag(part.etag) == Hash()) return std::nullopt;
+      return StoredPart{part, static_cast<std::uint64_t>(size), md5_in_etag(part.etag)};
+    };
+    return kept_from_ && make_range(index, copy);
+  }
+
+  void expect_footer() override { has_footer_ = true; }
+
+  void put_footer(const Bytes& rest_of_rows, const Bytes& footer) override {
+    BW_REQUIRE(std::ranges::count(stored_, 0, &StoredPart::size) == 0);
+    put_range(std::ssize(stored_),
+              {parquet::sealed_last_part(destination_, stored_, rest_of_rows, footer)});
+  }
+
+ private:
+  using MakePart = std::function<std::optional<StoredPart>(const objects::Upload&, int number)>;
+
+  MakePart by_errand(std::span<const Slice> slices) const {
+    return [this, slices](const objects::Upload& upload, int number) {
+      return store_part_by_errand(destination_, upload, number, slices);
+    };
+  }
+
+  bool make_range(std::int64_t index, const MakePart& make) {
+    if (has_footer_) return put_in_upload(index, [&](int number) { return make(upload_, number); });
+    const std::optional<Part> made = gather_by_upload(make);
+    if (made) note_range(index, *made);
+    return made.has_value();
+  }
+
+  void note_range(std::int64_t index, Part gathered) {
     const std::lock_guard lock(mutex_);
     ranges_[index] = std::move(gathered);
   }
 
-  bool join_range(std::int64_t index, std::span<const Slice> slices) override {
-    return make_range(index, [&] { return joiner_.join(slices); });
-  }
-
-  // The copy's ETag stands for its bytes, which it does if the earlier file's confirms its seal.
-  bool keep_range(std::int64_t index) override {
-    return make_range(index, [&]() -> std::optional<Part> {
-      std::call_once(has_found_kept_, [&] {
-        const std::optional<objects::Object> file = client_.head(destination_.path());
-        if (file && label_of(*file) == label_for(destination_, md5_in_etag(file->etag)))
-          kept_from_ = file;
-      });
-      return kept_from_ ? joiner_.copy(*kept_from_, index * range_bytes, range_bytes)
-                        : std::nullopt;
-    });
-  }
-
- private:
-  bool make_range(std::int64_t index, const std::function<std::optional<Part>()>& make) {
-    std::optional<Part> made = asking_the_store(destination_, [&] {
+  // Fencing aborts an attempt's uploads, which is then the cause of a refusal.
+  void use_upload(const std::function<void()>& use) const {
+    asking_the_store(destination_, [&] {
       try {
-        return make();
-      } catch (const objects::Refused&) {
-        check_alive();  // since fencing aborts the joiner's uploads
-        throw;
+        use();
+      } catch (const objects::Refused& refusal) {
+        check_alive();
+        if (refusal.code != "NoSuchUpload") throw;
+        destination_.fail(
+            "another job, or a rule of the bucket, has aborted its upload; to write it again: "
+            "blockwork resume");
       }
     });
+  }
+
+  bool put_in_upload(std::size_t index,
+                     const std::function<std::optional<StoredPart>(int number)>& make) {
+    std::optional<StoredPart> made;
+    use_upload([&] {
+      if (const std::lock_guard lock(mutex_); !has_upload_) begin_upload({});
+      made = make(static_cast<int>(index + 1));
+    });
+    if (!made) return false;
     const std::lock_guard lock(mutex_);
-    if (made) ranges_[index] = *made;
-    return made.has_value();
+    stored_.resize(std::max(stored_.size(), index + 1));
+    stored_[index] = std::move(*made);
+    return true;
+  }
+
+  // Unlike a plain object, a part leaves nothing behind if it comes after the job's end.
+  std::optional<Part> gather_by_upload(const MakePart& make) const {
+    std::optional<Part> gathered;
+    use_upload([&] {
+      const objects::Upload upload = client_.begin_upload(attempt_ + random_word());
+      const std::optional<StoredPart> made = make(upload, 1);
+      if (!made) return client_.abort_upload(upload);
+      client_.complete_upload(upload, {&made->part, 1});
+      gathered = {{}, upload.url.substr(area_.size()), 0, made->size, made->md5};
+    });
+    return gathered;
   }
 
   void send(const fs::path& local) override {
@@ -110,35 +179,41 @@ class FileDraft final : public BucketDraft {
     });
   }
 
-  // The store cannot make one part of several objects, so these bytes pass through this machine.
+  // The store cannot make one part of several objects. What no other machine joins, this one does.
   void join_ranges() {
     const auto size = (std::ssize(ranges_) - 1) * range_bytes +
                       static_cast<std::int64_t>(ranges_.rbegin()->second.size);
     const std::int64_t step = part_bytes_for(destination_, size, max_parts_);
-    std::map<std::size_t, Part> joined;
-    for_each_part(size, step, [&](std::size_t index, std::int64_t offset) {
-      std::vector<Bytes> ranges;
-      for (std::int64_t at = offset; at < std::min(offset + step, size); at += range_bytes)
-        ranges.push_back(read_gathered(ranges_.at(at / range_bytes)));
-      Part gathered = gather({Bytes::joined(std::exchange(ranges, {}))});
-      const std::lock_guard lock(mutex_);
-      joined[index] = std::move(gathered);
-    });
+    std::vector<std::vector<Slice>> parts(divide_up(size, step));
     std::vector<std::string> urls;
-    for (const auto& [index, range] : std::exchange(ranges_, std::move(joined)))
+    for (const auto& [index, range] : std::exchange(ranges_, {})) {
+      parts[index * range_bytes / step].push_back({range, 0, range.size});
       urls.push_back(area_ + range.file);
+    }
+    std::vector<char> is_joined(parts.size());
+    in_parallel(parts.size(), 2 * requests_at_once, [&](std::int64_t i) {
+      is_joined[i] = destination_.runners().are_there() && join_range(i, parts[i]) ? 1 : 0;
+    });
+    in_parallel(parts.size(), parts_in_memory(step), [&](std::int64_t i) {
+      if (is_joined[i] == 0) put_range(i, {read_gathered(parts[i])});
+    });
     remove_all(urls);
   }
 
   // Fencing removes what has been gathered, and then no piece is lost.
-  Bytes read_gathered(const Part& range) const try {
-    return read_part(destination_, range);
+  Bytes read_gathered(std::span<const Slice> ranges) const try {
+    return read_slices(destination_, ranges);
   } catch (const detail::PieceLost&) {
     check_alive();
     throw;
   }
 
   void prepare() override {
+    if (has_footer_) {
+      parts_.clear();
+      for (const StoredPart& stored : stored_) parts_.push_back(stored.part);
+      return keep_earlier_if_need_be();
+    }
     if (ranges_.empty() || ranges_.rbegin()->first != ranges_.size() - 1) {
       destination_.fail("some of its rows are missing");
     }
@@ -147,24 +222,29 @@ class FileDraft final : public BucketDraft {
   }
 
   void make_upload() {
-    std::map<std::size_t, Hash> hashes;
-    for (const auto& [index, range] : ranges_) hashes[index] = range.hash;
-    objects::Headers headers{{label_header, label_for(destination_, md5_of_parts(hashes))},
-                             header_of_area(destination_)};
+    std::vector<Hash> hashes;
+    for (const auto& [index, range] : ranges_) hashes.push_back(range.hash);
+    objects::Headers headers{{label_header, label_for(destination_, md5_of_parts(hashes))}};
     const std::string& note = destination_.succession().note;
     if (destination_.format() == Format::csv && !note.empty() && note.size() <= max_note_bytes) {
       headers.insert(headers.end(), {note_header, note});
     }
-    // The other uploads to this key are of jobs that were abandoned, or of requests whose replies
-    // were lost. They are listed before the attempt is found alive, to spare those of a later job.
-    upload_ = client_.begin_upload(destination_.path(), headers);
-    client_.put(fmt::format("{}{}{}", attempt_, upload_prefix, random_word()), upload_.id);
-    earlier_ = client_.list_uploads(destination_.path());
-    check_alive();
+    begin_upload(std::move(headers));
     parts_.resize(ranges_.size());
     in_parallel(parts_.size(), requests_at_once, [&](std::size_t i) { add_to_upload(i); });
     keep_earlier_if_need_be();
     check_alive();
+  }
+
+  // The other uploads to this key are of jobs that were abandoned, or of requests whose replies
+  // were lost. They are listed before the attempt is found alive, to spare those of a later job.
+  void begin_upload(objects::Headers headers) {
+    headers.insert(header_of_area(destination_));
+    upload_ = client_.begin_upload(destination_.path(), headers);
+    client_.put(fmt::format("{}{}{}", attempt_, upload_prefix, random_word()), upload_.id);
+    earlier_ = client_.list_uploads(destination_.path());
+    check_alive();
+    has_upload_ = true;
   }
 
   void keep_earlier_if_need_be() {
@@ -180,7 +260,7 @@ class FileDraft final : public BucketDraft {
       return (parts_[index] = client_.copy_part(upload_, number, {from, bytes}, 0, bytes)).etag;
     };
     if (bytes == 0 || md5_in_etag(copy_of(range, copy)) != range.hash) {
-      const Bytes checked = read_gathered(range);
+      const Bytes checked = read_gathered(std::array{Slice{range, 0, range.size}});
       parts_[index] = client_.put_part(upload_, number, checked.text());
     }
     destination_.count_progress();
@@ -213,6 +293,7 @@ class FileDraft final : public BucketDraft {
       } catch (const objects::Refused& refusal) {
         if (refusal.status >= 500 && refusal.status != 501) throw;
         if (refusal.code == "ConditionalRequestConflict") {  // S3 then wants a new upload.
+          if (has_footer_) break;
           make_upload();
           continue;
         }
@@ -234,7 +315,9 @@ class FileDraft final : public BucketDraft {
   }
 
   const std::int64_t max_parts_;
-  BucketJoiner joiner_{destination_, area_, attempt_};
+  bool has_footer_ = false;
+  bool has_upload_ = false;             // guarded by `mutex_`
+  std::vector<StoredPart> stored_;      // if it has a footer; guarded by `mutex_`
   std::map<std::size_t, Part> ranges_;  // in the attempt; guarded by `mutex_`
   std::once_flag has_found_kept_;
   std::optional<objects::Object> kept_from_;
@@ -256,19 +339,18 @@ std::string note_of(const objects::Object& file) {
 
 bool is_intact(const Destination& destination, const objects::Object& file, Scrutiny scrutiny) {
   const std::string label = label_of(file);
-  if (label.empty()) return false;
+  if (label.empty()) {
+    return destination.format() == Format::parquet &&
+           parquet::matches_inner_seal(destination, file, scrutiny);
+  }
   if (label == label_for(destination, md5_in_etag(file.etag))) return true;
   // It has been sent again with its metadata, or else the server's ETags are no hashes.
   if (may_go_by_times(scrutiny, file.bytes, 1)) return true;
-  std::mutex mutex;
-  std::map<std::size_t, Hash> hashes;
   const std::int64_t step = part_bytes_for(destination, file.bytes, max_upload_parts);
+  std::vector<Hash> hashes(std::max<std::int64_t>(1, divide_up(file.bytes, step)));
   for_each_part(file.bytes, step, [&](std::size_t index, std::int64_t offset) {
-    const auto part = read_excerpt(file.url, offset, step);
-    const Hash hash = md5_of(part.value_or(Excerpt()).bytes);
+    hashes[index] = md5_of(read_excerpt(file.url, offset, step).value_or(Excerpt()).bytes);
     destination.count_progress();
-    const std::lock_guard lock(mutex);
-    hashes[index] = hash;
   });
   return label == label_for(destination, md5_of_parts(hashes));
 }

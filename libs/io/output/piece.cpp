@@ -6,6 +6,8 @@
 #include <blockwork/errors.hpp>
 #include <cinttypes>
 
+#include "base/threads.hpp"
+
 namespace bw::io {
 namespace {
 
@@ -93,6 +95,19 @@ Bytes read_part(const Destination& destination, const Part& part) {
     fail_for_bad_part(destination, part, bytes.size());
   destination.count_progress();
   return bytes;
+}
+
+Bytes read_slices(const Destination& destination, std::span<const Slice> slices) {
+  constexpr std::size_t threads = 8;
+  std::vector<std::uint64_t> offsets{0};
+  for (const Slice& slice : slices) offsets.push_back(offsets.back() + slice.size);
+  Bytes all(offsets.back());
+  in_parallel(slices.size(), threads, [&](std::size_t i) {
+    const auto& [part, offset, size] = slices[i];
+    std::copy_n(read_part(destination, part).slice(offset, size).data(), size,
+                all.data() + offsets[i]);
+  });
+  return all;
 }
 
 void fail_for_bad_part(const Destination& destination, const Part& part, std::size_t bytes_found) {

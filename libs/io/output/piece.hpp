@@ -32,6 +32,7 @@ Piece open_piece(const Bytes& piece);
 
 // Throws JobFailed if the part was staged, and is missing or damaged. Any thread may call it.
 Bytes read_part(const Destination& destination, const Part& part);
+Bytes read_slices(const Destination& destination, std::span<const Slice> slices);  // joins them
 [[noreturn]] void fail_for_bad_part(const Destination& destination, const Part& part,
                                     std::size_t bytes_found);
 

@@ -19,7 +19,9 @@ class RangeCutter {
   void keep(std::int64_t bytes);
   void append(const Part& part);  // one that is staged must be all of its file
   void catch_up();                // see OutputWriter
+  // Both wait for all ranges. The second gives the last one to the caller, unless that is full.
   void finish();
+  Bytes take_rest();
 
  private:
   static constexpr int ranges_in_memory = 6;
@@ -34,7 +36,7 @@ class RangeCutter {
   std::uint64_t bytes_ = 0;    // in those
   std::mutex mutex_;           // is held to add to `senders_`
   TaskPool senders_{ranges_in_memory};
-  TaskPool askers_{128};  // each only waits for the store, dozens of times in a row
+  TaskPool askers_{256};  // each only waits for another machine
 };
 
 }  // namespace bw::io

@@ -75,19 +75,27 @@ class Draft {
 
   // Or else it hands over the output's parts, which are checked if they were staged. Threads may
   // call these at once. The first adds a file to an output that has many. The second is for a
-  // single file in an object store, whose ranges must all have `range_bytes`, except the last.
+  // single file in an object store, whose ranges must all have bytes_of_range(), except the last.
   static constexpr std::int64_t range_bytes = 8 << 20;
+  virtual std::int64_t bytes_of_range(std::int64_t /*index*/) const { return range_bytes; }
   virtual void put(const std::string& /*key*/, const Part& /*part*/) { BW_REQUIRE(false); }
   virtual void put_range(std::int64_t /*index*/, const Part& /*part*/) { BW_REQUIRE(false); }
-  // Has the storage itself make such a range. If this returns false, put_range() is still needed.
+  // Has another machine make such a range. If this returns false, put_range() is still needed.
   virtual bool join_range(std::int64_t /*index*/, std::span<const Slice> /*slices*/) {
     return false;
+  }
+
+  // For Parquet in an object store, which has its seal inside. The first comes before any range,
+  // and the second after all that are full.
+  virtual void expect_footer() { BW_REQUIRE(false); }
+  virtual void put_footer(const Bytes& /*rest_of_rows*/, const Bytes& /*footer*/) {
+    BW_REQUIRE(false);
   }
 
   // Both take over bytes of the output that now has the name, without reading them. The first is
   // called at most once, with some of its files. The second is like join_range().
   virtual void keep(std::span<const std::string> /*keys*/) { BW_REQUIRE(false); }
-  virtual bool keep_range(std::int64_t /*index*/) { return false; }
+  virtual bool keep_range(std::int64_t /*index*/, std::int64_t /*offset*/) { return false; }
 
   // As those of OutputWriter. Both ask whether replacing.hpp allows it.
   virtual void seal() = 0;

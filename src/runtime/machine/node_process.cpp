@@ -10,6 +10,7 @@
 
 #include "protocol/node.hpp"
 #include "runtime/machine/blob_checker.hpp"
+#include "runtime/machine/errand_runner.hpp"
 #include "runtime/machine/event_log.hpp"
 #include "runtime/machine/greeter.hpp"
 #include "runtime/machine/heap.hpp"
@@ -72,7 +73,8 @@ class NodeProcess final : public NodeHost {
                     node_.on_worker_lost(crash);
                   }}),
         node_(job.plan, job.settings, self_, machine.is_bootstrap_node, *this),
-        fault_triggers_(job.fault_triggers) {
+        fault_triggers_(job.fault_triggers),
+        errands_(job.plan) {
     if (job.joining.greets_on >= 0) greeter_.emplace(io_, gauge_[0], job, self_.address);
   }
 
@@ -162,8 +164,17 @@ class NodeProcess final : public NodeHost {
     });
   }
 
+  void run_errand(const ErrandWanted& wanted) {
+    errands_.run(wanted, [this, to = wanted.reply_to, serial = wanted.serial](auto result) {
+      asio::post(io_, [this, to, done = ErrandDone{self_.address, serial, std::move(result)}] {
+        send(to, Lane::bulk, done);
+      });
+    });
+  }
+
   // A blob that does not match its checksum counts as one that the sender does not have.
   void receive(NodeMessage message) {
+    if (const auto* wanted = std::get_if<ErrandWanted>(&message)) return run_errand(*wanted);
     const auto* given = std::get_if<BlobGiven>(&message);
     if (given == nullptr || !given->blob) return node_.on_message(std::move(message));
     Blob blob{given->hash, *given->blob, given->checksum};
@@ -269,6 +280,7 @@ class NodeProcess final : public NodeHost {
   std::optional<Clock::time_point> leave_at_;
   Node node_;
   std::span<const FaultTrigger> fault_triggers_;
+  ErrandRunner errands_;
 };
 
 void prepare_process() {

@@ -159,6 +159,7 @@ class BucketWriter final : public GroupWriter {
   BucketWriter(TableBase& table, const Schema& schema, const Attributes& attributes,
                const std::string& attempt)
       : GroupWriter(table, schema, attributes, attempt) {
+    draft_->expect_footer();
     if (destination_.succession().kept == 0) file_.append({Bytes::copy_of(magic)});
   }
 
@@ -177,10 +178,7 @@ class BucketWriter final : public GroupWriter {
 
   void put_joined(EncodedRows group) override { put_finished(group.summary, {group.pages}); }
 
-  void put_end() override {
-    file_.append({footer_.encoded(attributes_)});
-    file_.finish();
-  }
+  void put_end() override { draft_->put_footer(file_.take_rest(), footer_.encoded(attributes_)); }
 
   Footer footer_{schema_};
   RangeCutter file_{destination_, *draft_};

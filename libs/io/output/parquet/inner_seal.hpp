@@ -1,0 +1,19 @@
+#pragma once
+
+// A Parquet file in a bucket has its seal between its last row group and its footer, where no
+// reader looks. So its upload can begin before its rows are known. See journal/seal-format.md.
+
+#include "io/output/bucket_parts.hpp"
+
+namespace bw::io::parquet {
+
+// The part that follows `earlier` and ends the file: the rest of the rows, the seal and the footer.
+Bytes sealed_last_part(const Destination& destination, std::span<const StoredPart> earlier,
+                       const Bytes& rest, const Bytes& footer);
+
+// The first reads only the last part. The second reads the others too, if the first is false.
+bool etag_confirms_inner_seal(const Destination& destination, const objects::Object& file);
+bool matches_inner_seal(const Destination& destination, const objects::Object& file,
+                        Scrutiny scrutiny);
+
+}  // namespace bw::io::parquet
