@@ -195,10 +195,10 @@ void end_launch_from_handler(const LaunchProcesses& launch) {
   }
 }
 
-void mark_with_descendants(std::uint64_t tag) {
+void mark_with_descendants(std::uint64_t tag, pid_t owner) {
   rlimit limit{};
   getrlimit(RLIMIT_LOCKS, &limit);
-  limit.rlim_cur = first_mark + tag % tags * process_ids + getpid();
+  limit.rlim_cur = first_mark + tag % tags * process_ids + owner;
   setrlimit(RLIMIT_LOCKS, &limit);
 }
 
@@ -220,7 +220,7 @@ void end_marked(std::uint64_t tag, Among among) {
 
 void take_charge_of_descendants(std::uint64_t tag) {
   this_worker = getpid();
-  mark_with_descendants(tag);
+  mark_with_descendants(tag, this_worker);
   // Unlike an ignored signal, a handler does not pass to another program.
   std::signal(SIGTERM, on_sigterm);
   pthread_atfork([] { forking_thread = thread_id(); }, nullptr, after_fork_in_child);

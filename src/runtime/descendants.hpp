@@ -10,8 +10,9 @@
 
 namespace bw {
 
-// Marks this process, and all that it starts from now on, with a random `tag`.
-void mark_with_descendants(std::uint64_t tag);
+// Marks this process, and all that it starts from now on, with a random `tag`. They count as
+// descendants of `owner`.
+void mark_with_descendants(std::uint64_t tag, pid_t owner);
 
 // While one exists, this process adopts the orphans among its descendants. Jobs may run on several
 // threads, and end in any order.

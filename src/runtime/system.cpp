@@ -130,12 +130,20 @@ void unshare_file_offsets() {
 
 pid_t spawn(const std::vector<int>& keep, const std::function<void()>& body,
             std::atomic<pid_t>* note) {
+  const auto leave_note = [note, parent = getpid()] {
+    if (note != nullptr) *note = getpid();
+    return parent;
+  };
+  return spawn_for(leave_note, keep, body);
+}
+
+pid_t spawn_for(const std::function<pid_t()>& await_parent, const std::vector<int>& keep,
+                const std::function<void()>& body) {
   flush_streams();
-  const pid_t parent = getpid();
   const pid_t child = checked(fork(), "start a process");
   if (child != 0) return child;
 
-  if (note != nullptr) *note = getpid();
+  const pid_t parent = await_parent();
   prctl(PR_SET_PDEATHSIG, SIGKILL);
   if (getppid() != parent) _exit(1);
   int status = 0;

@@ -52,6 +52,11 @@ class SharedArray {
 pid_t spawn(const std::vector<int>& keep, const std::function<void()>& body,
             std::atomic<pid_t>* note = nullptr);
 
+// As spawn(), but the child first calls `await_parent`, and dies with the process that this
+// returns, which must be its parent by then.
+pid_t spawn_for(const std::function<pid_t()>& await_parent, const std::vector<int>& keep,
+                const std::function<void()>& body);
+
 // Records the files that are open now as the program's own. spawn() leaves them open, since
 // callbacks may use them, but puts a dead socket in place of each connection, event loop, and pipe
 // that is read. Processes that shared one of those would take each other's replies.

@@ -84,6 +84,10 @@ void StagingArea::stop_inheriting() const {
   if (memory_) madvise(memory_.get(), capacity_bytes_, MADV_DONTFORK);
 }
 
+void StagingArea::unmap_in_child() const {
+  if (memory_) munmap(memory_.get(), capacity_bytes_);
+}
+
 Bytes StagingArea::take(Extent extent) const {
   if (extent.offset >= capacity_bytes_ || extent.bytes >= capacity_bytes_ ||
       end_of(extent) > capacity_bytes_ || extent.offset % room_for(0) != 0) {

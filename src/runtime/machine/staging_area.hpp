@@ -33,6 +33,9 @@ class StagingArea {
   // If `state` is what reserve() gave last, keeps it for the node and says where it is.
   std::optional<Extent> publish(const Bytes& state);
 
+  // For another worker's area, which it has inherited. This object must never be destroyed there.
+  void unmap_in_child() const;
+
   // ---- In the node
 
   // Call it once the worker has been forked, so that no other child keeps the memory alive.

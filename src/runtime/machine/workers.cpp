@@ -70,48 +70,90 @@ WorkerGroup Workers::start(IncarnationId incarnation) {
                                              spare_address_space() / 4));
   WorkerGroup worker_group{incarnation};
   worker_group.cores = std::max(1L, std::lround(job_.workers / job_.workers_per_core));
+  processes_.resize(job_.workers);
+  const std::vector<int> shares = shares_of_forkers(job_.workers, worker_group.cores);
+  // What the callbacks of earlier workers have started must be left for the launcher to adopt.
+  if (!std::exchange(has_had_workers_, true) && !shares.empty())
+    start_in_parallel(shares, memory, mesh);
   for (std::uint16_t slot = 0; slot < job_.workers; ++slot) {
-    worker_group.ports.push_back(start_one(slot, memory, mesh));
-    worker_group.pids.push_back(processes_.back().pid);
+    if (processes_[slot].pid == 0) start_some(slot, 1, nullptr, memory, mesh);
+    worker_group.ports.push_back(processes_[slot].port);
+    worker_group.pids.push_back(processes_[slot].pid);
   }
   return worker_group;
 }
 
-// The sockets are made here, so that they take connections before the worker has even run.
-std::uint16_t Workers::start_one(std::uint16_t slot, const InputMemory& memory,
-                                 const RingMesh& mesh) {
-  const Network& network = machine_.network;
-  auto [ours, theirs] = socket_pair(SOCK_STREAM);
-  widen_send_buffer(ours.get());
-  widen_send_buffer(theirs.get());
-  WorkerSockets sockets{std::move(theirs),
-                        listen_on(network.listen, {network.first_port, network.last_port}), mesh,
-                        StagingArea(staging_bytes(job_))};
-  std::vector<int> descriptors = mesh.descriptors();
-  descriptors.insert(descriptors.end(),
-                     {sockets.node.get(), sockets.remote.get(), memory.spill_file->get()});
-  const auto work = [&] {
-    run_worker(job_, machine_, incarnation_, slot, std::move(sockets), liveness_[slot], gauge_,
-               memory);
-  };
-  const pid_t pid = spawn(descriptors, work, &machine_.pids[1 + slot]);
-  machine_.pids[1 + slot] = pid;
-  sockets.staging.stop_inheriting();
+// It leaves out the workers of a forker that fails.
+void Workers::start_in_parallel(std::span<const int> shares, const InputMemory& memory,
+                                const RingMesh& mesh) {
+  const Clock::time_point began_at = Clock::now();
+  Forkers forkers(job_.workers, machine_.launch_tag);
+  int adopted = 0;
+  for (const int share : shares) {
+    start_some(adopted, share, &forkers, memory, mesh);
+    adopted += share;
+  }
+  for (int slot = adopted; slot < job_.workers; ++slot) start_some(slot, 1, nullptr, memory, mesh);
+  forkers.adopt(machine_.pids.subspan(1), Clock::now() - began_at + Timeouts::role_timeout);
+  for (int slot = 0; slot < adopted; ++slot) {
+    processes_[slot].pid = machine_.pids[1 + slot];
+    if (processes_[slot].pid == 0) processes_[slot].channel->close();
+  }
+}
 
-  const auto channel = std::make_shared<Channel>(io_);
-  processes_.push_back({pid, channel});
-  channel->open(adopt(io_, std::move(ours)),
-                {[this, slot, staging = sockets.staging](const Bytes& body) {
-                   handlers_.on_message(slot, open_frame(body, staging));
-                 },
-                 [this, slot](std::string_view) {
-                   processes_[slot].hung_up = true;
-                   // The worker may still be alive. If it has exited, this does not change its
-                   // status.
-                   kill(processes_[slot].pid, SIGKILL);
-                   check_exit(slot);
-                 }});
-  return bound_port(sockets.remote);
+// The sockets are made here, so that they take connections before the workers have even run.
+void Workers::start_some(int first_slot, int count, Forkers* forkers, const InputMemory& memory,
+                         const RingMesh& mesh) {
+  const Network& network = machine_.network;
+  std::vector<WorkerSockets> all_sockets;
+  std::vector<Forkers::Child> children;
+  for (int slot = first_slot; slot < first_slot + count; ++slot) {
+    auto [ours, theirs] = socket_pair(SOCK_STREAM);
+    widen_send_buffer(ours.get());
+    widen_send_buffer(theirs.get());
+    all_sockets.push_back({std::move(theirs),
+                           listen_on(network.listen, {network.first_port, network.last_port}), mesh,
+                           StagingArea(staging_bytes(job_))});
+    const WorkerSockets& sockets = all_sockets.back();
+    processes_[slot].port = bound_port(sockets.remote);
+    listen_to(slot, std::move(ours), sockets.staging);
+    std::vector<int> descriptors = mesh.descriptors();
+    descriptors.insert(descriptors.end(),
+                       {sockets.node.get(), sockets.remote.get(), memory.spill_file->get()});
+    const auto work = [&, slot] {
+      WorkerSockets& own = all_sockets[slot - first_slot];
+      for (const WorkerSockets& other : all_sockets) {
+        if (&other != &own) other.staging.unmap_in_child();
+      }
+      run_worker(job_, machine_, incarnation_, slot, std::move(own), liveness_[slot], gauge_,
+                 memory);
+    };
+    children.push_back({static_cast<std::size_t>(slot), std::move(descriptors), work});
+  }
+  if (forkers != nullptr) {
+    forkers->start(children);
+  } else {
+    for (const auto& [slot, descriptors, work] : children) {
+      processes_[slot].pid = spawn(descriptors, work, &machine_.pids[1 + slot]);
+      machine_.pids[1 + slot] = processes_[slot].pid;
+    }
+  }
+  for (const WorkerSockets& sockets : all_sockets) sockets.staging.stop_inheriting();
+}
+
+void Workers::listen_to(std::uint16_t slot, Fd socket, const StagingArea& staging) {
+  const auto channel = processes_[slot].channel = std::make_shared<Channel>(io_);
+  channel->open(adopt(io_, std::move(socket)), {[this, slot, staging](const Bytes& body) {
+                                                  handlers_.on_message(slot,
+                                                                       open_frame(body, staging));
+                                                },
+                                                [this, slot](std::string_view) {
+                                                  processes_[slot].hung_up = true;
+                                                  // The worker may still be alive. If it has
+                                                  // exited, this does not change its status.
+                                                  kill(processes_[slot].pid, SIGKILL);
+                                                  check_exit(slot);
+                                                }});
 }
 
 void Workers::tell(std::uint16_t slot, const ToWorker& message) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "runtime/machine/forkers.hpp"
 #include "runtime/machine/processor_gauge.hpp"
 #include "runtime/machine/worker_process.hpp"
 #include "transport/channel.hpp"
@@ -30,12 +31,17 @@ class Workers {
   struct Process {
     pid_t pid = 0;  // 0 once reaped
     std::shared_ptr<Channel> channel;
+    std::uint16_t port = 0;
     bool hung_up = false;
     Duration processor_time{};
     Clock::time_point ran_at{};  // when that was last seen to grow
   };
 
-  std::uint16_t start_one(std::uint16_t slot, const InputMemory& memory, const RingMesh& mesh);
+  void start_in_parallel(std::span<const int> shares, const InputMemory& memory,
+                         const RingMesh& mesh);
+  void start_some(int first_slot, int count, Forkers* forkers, const InputMemory& memory,
+                  const RingMesh& mesh);
+  void listen_to(std::uint16_t slot, Fd socket, const StagingArea& staging);
   void kill_all();
   void sample_processors();
   bool check_exit(std::uint16_t slot);
@@ -48,6 +54,7 @@ class Workers {
   CongestionGauge& gauge_;
   Handlers handlers_;
   IncarnationId incarnation_;
+  bool has_had_workers_ = false;
   std::uint64_t oom_kills_ = 0;  // the system's count when that incarnation began
   SharedArray<WorkerLiveness> liveness_{0};
   std::vector<Process> processes_;  // by slot
