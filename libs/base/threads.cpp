@@ -11,6 +11,26 @@
 #include <vector>
 
 namespace bw {
+namespace {
+
+struct Tasks {
+  std::size_t count;
+  const std::function<void(std::size_t)>& work;
+  std::atomic<std::size_t> next = 0;
+
+  void take_turns() try {
+    for (std::size_t task = next++; task < count; task = next++) work(task);
+  } catch (...) {
+    next = count;  // The rest may each take as long to fail.
+    throw;
+  }
+
+  std::future<void> add_thread() {
+    return std::async(std::launch::async | std::launch::deferred, [this] { take_turns(); });
+  }
+};
+
+}  // namespace
 
 int usable_cores() {
   cpu_set_t allowed;
@@ -26,21 +46,24 @@ int usable_cores() {
 
 void in_parallel(std::size_t count, std::size_t max_threads,
                  const std::function<void(std::size_t)>& work) {
-  std::atomic<std::size_t> next = 0;
-  const auto take_turns = [&] {
-    try {
-      for (std::size_t task = next++; task < count; task = next++) work(task);
-    } catch (...) {
-      next = count;  // The rest may each take as long to fail.
-      throw;
-    }
-  };
+  Tasks tasks{count, work};
   std::vector<std::future<void>> others;
-  while (others.size() + 1 < std::min(count, max_threads)) {
-    others.push_back(std::async(std::launch::async | std::launch::deferred, take_turns));
-  }
-  take_turns();
+  while (others.size() + 1 < std::min(count, max_threads)) others.push_back(tasks.add_thread());
+  tasks.take_turns();
   for (std::future<void>& other : others) other.get();
+}
+
+void on_threads_as_needed(std::size_t count, std::size_t max_threads,
+                          const std::function<void(std::size_t)>& work) {
+  constexpr std::chrono::microseconds interval(500);  // several times what a thread costs
+  Tasks tasks{count, work};
+  if (count == 1) return tasks.take_turns();
+  std::vector<std::future<void>> threads;
+  while (tasks.next < count && threads.size() < std::min(count, max_threads)) {
+    threads.push_back(tasks.add_thread());
+    threads.front().wait_for(interval);
+  }
+  for (std::future<void>& thread : threads) thread.get();
 }
 
 }  // namespace bw

@@ -13,4 +13,9 @@ int usable_cores();
 void in_parallel(std::size_t count, std::size_t max_threads,
                  const std::function<void(std::size_t)>& work);
 
+// As in_parallel, for work that may wait for a server, or may be answered from memory at once. It
+// adds threads one by one for as long as the work lasts. The caller does none of several tasks.
+void on_threads_as_needed(std::size_t count, std::size_t max_threads,
+                          const std::function<void(std::size_t)>& work);
+
 }  // namespace bw

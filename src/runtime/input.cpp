@@ -1,5 +1,6 @@
 #include "runtime/input.hpp"
 
+#include <dirent.h>
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <sys/stat.h>
@@ -31,6 +32,7 @@ struct Status {
   bool is_directory = false;
   bool is_copy = false;
   FileStamp stamp{};
+  std::optional<std::vector<std::string>> entries{};  // the paths in a directory that is listed
 };
 
 // Asks the server, since a client of NFS may remember a file's stamp for a minute.
@@ -84,26 +86,6 @@ Status status_of(const std::string& path, const std::string& root) {
           .stamp = detail::stamp_of_inode(status, system)};
 }
 
-// `root` is the directory that is being listed, if any.
-std::vector<Status> stat_all(std::span<const std::string> paths, const std::string& root = "") {
-  const std::size_t in_batch = std::ranges::any_of(paths, objects::is_url) ? 1 : 16;
-  std::vector<Status> all(paths.size());
-  in_parallel((paths.size() + in_batch - 1) / in_batch, max_threads, [&](std::size_t batch) {
-    const auto some =
-        paths.subspan(batch * in_batch, std::min(in_batch, paths.size() - batch * in_batch));
-    const auto found = std::make_shared<std::vector<Status>>();
-    const auto look = [found, root, own = std::vector(some.begin(), some.end())] {
-      for (const std::string& path : own) found->push_back(status_of(path, root));
-    };
-    objects::is_url(some[0]) ? look() : wait_for_storage<JobFailed>(some[0], look);
-    for (std::size_t i = 0; i < some.size(); ++i) {
-      Status& status = all[batch * in_batch + i] = (*found)[i];
-      if (status.is_copy) status.stamp = detail::stamp_of_contents(some[i], status.stamp);
-    }
-  });
-  return all;
-}
-
 // The deadline is for a few entries at a time, since a directory may have millions.
 std::vector<std::string> entries_of(const std::string& directory) {
   constexpr int entries_in_a_step = 1024;
@@ -127,6 +109,51 @@ std::vector<std::string> entries_of(const std::string& directory) {
   return std::move(progress->paths);
 }
 
+// Nothing if there are many, or if it cannot be read. A store of Zarr 3 may have two directories
+// for each chunk, and a deadline for each would cost more than reading it.
+std::optional<std::vector<std::string>> few_entries_of(const std::string& directory) {
+  constexpr std::size_t max_entries = 64;
+  const std::unique_ptr<DIR, int (*)(DIR*)> stream(opendir(directory.c_str()), closedir);
+  std::vector<std::string> paths;
+  while (stream && paths.size() <= max_entries) {
+    errno = 0;
+    const dirent* entry = readdir(stream.get());
+    if (entry == nullptr) return errno == 0 ? std::optional(std::move(paths)) : std::nullopt;
+    const std::string_view name = entry->d_name;
+    if (name != "." && name != "..") paths.push_back(fmt::format("{}/{}", directory, name));
+  }
+  return std::nullopt;
+}
+
+// `root` is the directory that is being listed, if any. Directories then come with their entries.
+std::vector<Status> stat_all(std::span<const std::string> paths, const std::string& root = "") {
+  const std::size_t max_in_batch = std::ranges::any_of(paths, objects::is_url) ? 1 : 16;
+  const std::size_t in_batch =
+      root.empty() ? max_in_batch
+                   : std::clamp<std::size_t>(paths.size() / max_threads, 1, max_in_batch);
+  std::vector<Status> all(paths.size());
+  on_threads_as_needed(
+      (paths.size() + in_batch - 1) / in_batch, max_threads, [&](std::size_t batch) {
+        const auto some =
+            paths.subspan(batch * in_batch, std::min(in_batch, paths.size() - batch * in_batch));
+        const auto found = std::make_shared<std::vector<Status>>();
+        const auto look = [found, root, own = std::vector(some.begin(), some.end())] {
+          for (const std::string& path : own) {
+            Status& status = found->emplace_back(status_of(path, root));
+            if (status.is_directory && !root.empty()) status.entries = few_entries_of(path);
+          }
+        };
+        objects::is_url(some[0]) ? look() : wait_for_storage<JobFailed>(some[0], look);
+        for (std::size_t i = 0; i < some.size(); ++i) {
+          Status& status = all[batch * in_batch + i] = std::move((*found)[i]);
+          if (status.is_copy) status.stamp = detail::stamp_of_contents(some[i], status.stamp);
+          if (status.is_directory && !root.empty() && !status.entries)
+            status.entries = entries_of(some[i]);
+        }
+      });
+  return all;
+}
+
 }  // namespace
 
 // Goes down one level at a time, so that the many small directories of a store are asked about
@@ -135,21 +162,17 @@ detail::Listing detail::list_files(const std::string& directory) {
   constexpr int max_depth = 16;  // symbolic links can make a cycle
   const std::size_t skipped = directory.size() + (directory.ends_with('/') ? 0 : 1);
   Listing listing;
-  std::vector<std::string> directories{directory};
-  for (int depth = 0; depth < max_depth && !directories.empty(); ++depth) {
-    std::vector<std::vector<std::string>> of_each(directories.size());
-    in_parallel(directories.size(), max_threads,
-                [&](std::size_t i) { of_each[i] = entries_of(directories[i]); });
-    directories.clear();
-    std::vector<std::string> entries;
-    for (auto& some : of_each) std::ranges::move(some, std::back_inserter(entries));
-    const std::vector<Status> found = stat_all(entries, directory);
+  std::vector<std::string> next_level = entries_of(directory);
+  for (int depth = 0; depth < max_depth && !next_level.empty(); ++depth) {
+    const std::vector<std::string> entries = std::exchange(next_level, {});
+    std::vector<Status> found = stat_all(entries, directory);
     for (std::size_t i = 0; i < entries.size(); ++i) {
-      if (found[i].error != 0) cannot_read(entries[i], found[i].error);
-      if (found[i].is_directory) {
-        directories.push_back(entries[i]);
+      Status& status = found[i];
+      if (status.error != 0) cannot_read(entries[i], status.error);
+      if (status.entries) {
+        std::ranges::move(*status.entries, std::back_inserter(next_level));
       } else {
-        listing.emplace_back(entries[i].substr(skipped), found[i].stamp);
+        listing.emplace_back(entries[i].substr(skipped), status.stamp);
       }
     }
   }
