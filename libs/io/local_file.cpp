@@ -143,6 +143,7 @@ std::shared_ptr<const LocalFile> LocalFile::open_and_cache(const std::string& pa
   return entry->file = open_if_present(path);
 }
 
+bool LocalFile::has_opened_any() { return OpenFiles::of_process().has_met_any; }
 bool LocalFile::are_all_on_own_disks() { return !OpenFiles::of_process().may_wait_for_ever(); }
 
 LocalFile::LocalFile(const std::string& path, Opened opened)

@@ -20,6 +20,7 @@ class LocalFile final : public InputFile, public std::enable_shared_from_this<Lo
   static std::shared_ptr<const LocalFile> open_and_cache(const std::string& path);
   // Whether this process has opened files, and none of them on a shared file system.
   static bool are_all_on_own_disks();
+  static bool has_opened_any();
 
   struct Opened {
     Fd fd;

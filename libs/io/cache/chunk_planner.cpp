@@ -58,6 +58,11 @@ bool ChunkPlanner::has_half_a_row() const {
   return 2 * count >= samples;
 }
 
+bool ChunkPlanner::has_whole_chunk(const ChunkPart& part) const {
+  const Box chunk = whole_chunk(part);
+  return part.box == chunk || (bounds_ && bounds_->intersect(chunk) == chunk);
+}
+
 std::int64_t ChunkPlanner::window() const {
   return bounds_ ? known_->map.last_window(*bounds_) : 0;
 }

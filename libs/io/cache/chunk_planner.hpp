@@ -43,6 +43,8 @@ class ChunkPlanner {
   // Whether this worker holds about half a row of blocks (along the last axis) around that one. It
   // will then use enough of a mapped chunk for mapping to pay.
   bool has_half_a_row() const;
+  // Whether all of the chunk lies in this read, or in its block.
+  bool has_whole_chunk(const ChunkPart& part) const;
   std::int64_t window() const;  // of the box
   // `is_whole_step` says that the box is all that the block will read of the variable in one step.
   Lifetime lifetime(const ChunkPart& part, bool is_whole_step = false) const;

@@ -246,13 +246,18 @@ void ChunkReader::request(ChunkPlanner& planner, std::span<Pending> parts, Need 
 // A worker that has one core, and a window to itself, gains nothing by decoding early. If it
 // decodes each chunk when a block first needs it, a few buffers serve for all. Should a distant
 // window go to several workers, its blocks will ask again. See journal/stored-bytes-to-rows.md.
+// In any other job, the same goes for a chunk that no other block shares: journal/fixed-costs.md.
 bool ChunkReader::is_decoded_on_demand(const ChunkPlanner& planner, const ChunkPart& part,
                                        Need need) const {
-  if (worker_ == nullptr || !worker_->slides() || worker_->spare_cores() > 0) return false;
+  if (worker_ == nullptr || worker_->spare_cores() > 0) return false;
   const StoredArray& array = *part.chunk.array;
   if (!array.is_compressed() || array.decoded_bytes() < min_on_demand_bytes) return false;
-  if (array.is_remote() || !LocalFile::are_all_on_own_disks()) return false;
-  if (need == Need::distant) return true;
+  if (array.is_remote()) return false;
+  if (!worker_->slides() && (need == Need::distant || !planner.has_whole_chunk(part))) return false;
+  // The first file that is opened shows the kind of disk.
+  if (need != Need::distant && !LocalFile::has_opened_any()) array.locate(part.chunk.index);
+  if (!LocalFile::are_all_on_own_disks()) return false;
+  if (need == Need::distant || !worker_->slides()) return true;
   return planner.block() &&
          std::cmp_equal(worker_->own_blocks().size(), worker_->decomposition().block_count()) &&
          !planner.lifetime(part).is_long;
