@@ -115,7 +115,7 @@ class Input:
 
     def chunk_boundaries(self, variable: Any) -> list[list[int]]:
         """Nothing if it can be divided anywhere at no cost."""
-        self.files.add([variable])
+        self.files.inspect([variable])
         view = None if self._has_opaque_source(cells_of(variable)) else self.files.view_of(variable)
         if view := View(variable._raw, ()) if isinstance(variable, Variable) else view:
             return view.chunk_boundaries()[:len(variable.shape)]

@@ -10,7 +10,7 @@ std::vector<int> shares_of_forkers(int workers, int cores);
 
 // A process forks only one child at a time, and each fork of an interpreter takes about 10 ms. So a
 // forker is a child that forks several more and exits, which leaves them to this process.
-// See journal/starting-workers.md.
+// See journal/fixed-costs.md.
 //
 // Until `adopt` returns, this process also adopts any other orphan among its descendants.
 class Forkers {
