@@ -573,6 +573,14 @@ void ChunkCache::trim() {
   ++shared_.trims;
 }
 
+void ChunkCache::clear() {
+  {
+    const Lock lock(shared_.monitor);
+    shared_.table.drop_unfinished();
+  }
+  trim();
+}
+
 std::size_t ChunkCache::extent_bytes() {
   const Lock lock(shared_.monitor);
   return shared_.table.arena().extent();

@@ -32,6 +32,8 @@ class ChunkReader final : public detail::InputService {
   using Visit = std::function<void(std::size_t position, ChunkView)>;
 
   static ChunkReader& of_this_process();
+  // Frees the chunks that a process which is no worker has kept, such as those of a sample.
+  static void clear_private_cache();
   // Lets other workers have the array's chunks read or decoded here, for as long as it lives.
   static void offer(const std::shared_ptr<const StoredArray>& array);
   static std::shared_ptr<const StoredArray> find_offered(std::uint64_t id);  // or null

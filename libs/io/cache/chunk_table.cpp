@@ -242,6 +242,10 @@ void ChunkTable::trim() {
   arena_.trim();
 }
 
+void ChunkTable::drop_unfinished() {
+  while (!wanted_.empty()) set_state(*wanted_.front(), State::absent);
+}
+
 // Blocks run without a barrier, so those of other machines may still be a window behind.
 bool ChunkTable::is_finished(const Entry& entry) const {
   return entry.is_finished_ || entry.last_window_ < window_ - 1;

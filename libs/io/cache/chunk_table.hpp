@@ -152,6 +152,7 @@ class ChunkTable {
 
   // Drops the finished chunks, and gives unused pages back to the system.
   void trim();
+  void drop_unfinished();  // but for those that are pinned
   const BufferArena& arena() const { return arena_; }
 
  private:

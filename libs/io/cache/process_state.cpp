@@ -60,6 +60,11 @@ ChunkReader& ChunkReader::of_this_process() {
   return *state.reader;
 }
 
+void ChunkReader::clear_private_cache() {
+  ChunkReader* reader = process().reader;
+  if (reader != nullptr && reader->worker_ == nullptr) reader->cache().clear();
+}
+
 void ChunkReader::offer(const std::shared_ptr<const StoredArray>& array) {
   ProcessState& state = process();
   const std::lock_guard lock(state.mutex);
