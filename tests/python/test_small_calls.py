@@ -1,9 +1,11 @@
 """A call on a small input: how many workers it has, what it prints, and what it leaves behind."""
 
+import gc
 import json
 import os
 import subprocess
 import sys
+import weakref
 from pathlib import Path
 
 import numpy as np
@@ -67,6 +69,25 @@ def test_workers_do_not_each_try_the_function_on_all_of_a_small_field():
 
     bw.apply(noting_sizes, field := ones(16), whole="time", processes=4)
     assert sum(map(int, Path("sizes").read_text().split())) < 2 * field.size
+
+
+@pytest.mark.parametrize("call", [
+    lambda a: bw.apply(abs, a, whole="time"),
+    lambda a: bw.apply(abs, a, whole="time", output="out.zarr"),
+    lambda a: bw.compute(a, "out.zarr"),
+    lambda a: bw.map_overlap(abs, a, depth=0, output="out.zarr"),
+    lambda a: bw.reduce(a, "mean", "time", output="out.zarr"),
+    lambda a: bw.label(a, above=0, output="out.zarr"),
+], ids=["apply", "apply with an output", "compute", "map_overlap", "reduce", "label"])
+def test_a_call_holds_neither_its_input_nor_a_descriptor_afterwards(call):
+    cells = np.ones((2, 3))
+    alive = weakref.ref(cells)
+    call(xr.DataArray(cells, dims=["time", "x"]))
+    del cells
+    while gc.collect():
+        pass
+    assert alive() is None
+    assert not [one for one in Path("/proc/self/fd").iterdir() if one.resolve().is_relative_to(Path.cwd())]
 
 
 def test_in_a_notebook_it_leaves_nothing_and_speaks_of_no_copies(capfd):

@@ -77,6 +77,7 @@ class LibraryCall:
         """Runs the job. `derived` is what the call has taken from the cells of arguments that the job does not read."""
         call = _arguments.present_call()
         self.job._inputs, self.job._is_self_contained = call.rereadable, call.is_self_contained
+        call.jobs.append(self.job)
         self.job._calls.append(call.describe())
         self.job._identity += derived
         self.job._useful_processes = _sizing.useful_workers(self.job.grid, self.job._sources, math.prod(self.shape),

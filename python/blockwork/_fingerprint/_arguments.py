@@ -31,9 +31,11 @@ class PresentCall(NamedTuple):
     describe: Callable[[], tuple]  # for the fingerprint
     rereadable: list[Any]  # the paths that tasks of Dask read
     is_self_contained: bool
+    jobs: list[Any]  # their plans are dropped when the call ends
 
 
-_present_call: contextvars.ContextVar[PresentCall] = contextvars.ContextVar("the call of the library")
+# It is emptied when the call ends, since an event loop that was started meanwhile keeps a copy of the context.
+_present_call: contextvars.ContextVar[list[PresentCall]] = contextvars.ContextVar("the call of the library")
 
 
 def _as_given(value: Any) -> Any:
@@ -103,12 +105,17 @@ def library_call(function: Function) -> Function:
         paths = list(rereadable or ()) if isinstance(rereadable, (list, tuple, type(None))) else [rereadable]
         if not all(isinstance(path, (str, os.PathLike)) for path in paths):
             raise BadInput(f"`rereadable` takes the path of a file or a folder, or a list of them, not {rereadable!r}")
-        outer = _present_call.set(PresentCall(functools.partial(_describe_call, function, arguments, keywords), paths,
-                                              bool(self_contained)))
+        jobs: list[Any] = []
+        present = [PresentCall(functools.partial(_describe_call, function, arguments, keywords), paths,
+                               bool(self_contained), jobs)]
+        outer = _present_call.set(present)
         try:
             return function(*arguments, **keywords)
         finally:
             _present_call.reset(outer)
+            present.clear()
+            for job in jobs:  # A plan's callbacks refer to its job, and Python collects no cycle through the engine.
+                job._plan = None
 
     signature = inspect.signature(function)
     *named, options = signature.parameters.values()
@@ -120,4 +127,4 @@ def library_call(function: Function) -> Function:
 
 def present_call() -> PresentCall:
     """Raises LookupError outside a `library_call`."""
-    return _present_call.get()
+    return _present_call.get()[0]
