@@ -103,4 +103,4 @@ Our limit of 60 s cut each run off. So `top` of Zarr has one run, and `label`, `
 
 - **Of the 23 cases, 22 miss the target in every run.** Only `label` in memory meets it. So the busy host was not the cause of the miss.
 - The other calls that run no function of the analyst's take about 55 to 110 ms more than the peer in memory, and 170 to 290 ms more on files, by the medians.
-- **`apply` and `map_overlap` are by far the worst:** about 0.5 s more in memory, and 1.1 to 1.2 s more on NetCDF. They get a worker for each core or block, and this host has 32 cores, so we suspect the forks. That was not profiled.
+- **`apply` and `map_overlap` are by far the worst:** about 0.5 s more in memory, and 1.1 to 1.2 s more on NetCDF. They get a worker for each core or block, and this host has 32 cores, so we suspect the forks. [A later profile](fixed-costs.md) also found two leaks.

@@ -6,7 +6,7 @@
 No task should take more lines, time or memory than with xarray, Dask and flox, and their geometric mean should be 3 times as fast. [The guide](../docs/tasks.md) is the only copy of their code:
 the tests and [the benchmark](../bench/tasks.py) both read it. The first raw figures are in [tasks_runs.txt](../bench/tasks_runs.txt).
 
-**The target for lines is met. Those for speed and memory are missed.** [On an idle host](#on-an-idle-host) the mean is 1.25. All other runs were on four cores of a busy host, where a time varies by half from run to run.
+**The target for lines is met. Those for speed and memory are missed.** [On an idle host](#on-an-idle-host) the mean was 1.25, before [the work on fixed costs](fixed-costs.md). All other runs were on four cores of a busy host, where a time varies by half from run to run.
 
 | geometric mean | beside the better Dask | beside threads | beside distributed |
 | --- | --- | --- | --- |

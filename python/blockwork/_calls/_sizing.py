@@ -1,6 +1,6 @@
 """How many workers a call has use for. That has no bearing on its blocks, and so none on its answer.
 
-Workers are forked one after another, so each one delays all the others. See journal/small-calls.md.
+A few workers are forked one after another, so each one delays the others. See journal/small-calls.md.
 """
 
 import math
