@@ -25,7 +25,7 @@ so we trust the processor times more than the others. They are for 16 workers an
 Now the node first forks a few *forkers*. Each forks its share of the workers and exits, and the node adopts them as a subreaper. In theory 16 workers then take the time of 7 forks, and 32 that of 10.
 A worker waits until it is adopted, so it still dies with its node, and nothing else can tell how it began. The node itself starts the workers of a forker that dies or is stopped.
 In 24 trials we killed or stopped a forker, or killed its child or the node. The 18 that left the node alive gave the right answer, the rest failed, and none left a process.
-Only a node's first workers start so, since later it would also adopt what the callbacks of dead workers had started. Fewer than seven workers need no forker.
+Only a node's first workers start so, since later it would also adopt what the callbacks of dead workers had started. Fewer than six workers need no forker.
 
 **Listings.** Zarr 3 has two folders for each map, and a job lists its input at least twice. Each folder was handed to another thread for its deadline, and each level started 64 threads, twice.
 Now one deadline covers up to 16 paths with their few entries, and threads are added only while the work lasts. It asks the file system the same questions as before.
@@ -46,7 +46,7 @@ Apart from that, a plan's callbacks referred to their job, and Python collects n
 | Fewer workers for a function on a small input | not built | A dear function would lose more than a cheap one gains. |
 
 ## Wrong guesses
-- We blamed only the forks for `apply` taking twice as long on NetCDF as in memory. The benchmark ran NetCDF later, when the leaks had made the script three times as large.
+- We blamed only the forks for `apply` taking twice as long on NetCDF as in memory. The benchmark ran NetCDF later, when the script had grown three times as large, partly by those leaks.
 - cProfile gave the copying of codecs 14% of the workers' time. It inflates code that makes many small calls.
 - Decoding on demand first changed nothing. It is for local disks, and a worker had opened no file yet when it asked for all of its chunks.
 

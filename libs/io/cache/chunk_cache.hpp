@@ -90,7 +90,7 @@ class ChunkCache {
                        std::chrono::nanoseconds timeout);
 
   void trim();
-  void clear();  // Unlike trim(), this keeps only the chunks that are in use.
+  void clear();                // Unlike trim(), this keeps only the chunks that are in use.
   std::size_t extent_bytes();  // no more than this of the budget is in use
 
   // Call this in a forked child, so that it never takes the lock. A thread that the child does not
