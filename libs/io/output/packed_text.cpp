@@ -9,6 +9,7 @@ namespace bw::io {
 namespace {
 
 constexpr std::ptrdiff_t summed_at_once = 32 << 10;
+constexpr std::size_t prefetch_bytes = 2 << 10;
 using Batch = PackedNumbers::Batch;
 static_assert(PackedNumbers::batch_size == Cells::capacity);
 
@@ -118,6 +119,8 @@ BW_KERNEL char* join(std::span<const Cells> columns, std::size_t short_columns, 
                      const char* literals, char* out, const char* end) {
   const auto max_chars = static_cast<std::ptrdiff_t>(short_columns * cell_chars);
   for (std::size_t row = 0; row < rows; ++row) {
+    for (std::size_t line = 0; line < 3; ++line)  // of the cache, which a row often fills
+      __builtin_prefetch(out + prefetch_bytes + 64 * line, /*rw=*/1);
     const std::size_t unchecked = end - out >= max_chars ? short_columns : 0;
 #pragma GCC unroll 8
     for (const Cells& cells : columns.first(unchecked)) {
