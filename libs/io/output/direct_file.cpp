@@ -3,10 +3,23 @@
 #include <fcntl.h>
 #include <unistd.h>
 
+#include "base/shared_memory.hpp"
+#include "io/huge_pages.hpp"
+
 namespace bw::io {
 
 std::span<char> align_for_direct(std::span<char> room, std::uint64_t offset, std::size_t size) {
   return room.subspan((offset - reinterpret_cast<std::uintptr_t>(room.data())) % page_bytes, size);
+}
+
+std::span<char> pages_for_direct(Bytes& room, std::size_t size) {
+  const std::size_t alignment = size < huge_page_bytes ? page_bytes : huge_page_bytes;
+  if (room.size() < size + 2 * alignment) {
+    room = Bytes(2 * (size + alignment));
+    advise_huge_pages({room.data(), room.size()});
+  }
+  char* const first = reinterpret_cast<char*>(room.data());
+  return {first + -reinterpret_cast<std::uintptr_t>(first) % alignment, size};
 }
 
 // A direct write that fails is repeated in the ordinary way, which reports a lasting error.

@@ -9,6 +9,11 @@ inline constexpr std::size_t page_bytes = 4096;
 // The `size` bytes of `room` that are aligned as `offset` is. `room` must be a page longer.
 std::span<char> align_for_direct(std::span<char> room, std::uint64_t offset, std::size_t size);
 
+// Returns `size` bytes of `room`, which begin on a page, and enlarges that if need be. Many bytes
+// get huge pages throughout: the kernel pins those far more cheaply for a direct read or write, and
+// need not split that into several requests.
+std::span<char> pages_for_direct(Bytes& room, std::size_t size);
+
 // Writes to an open file with O_DIRECT, which saves the processor the work of the page cache.
 // Partial pages, and whatever the file system refuses, are written in the ordinary way.
 class DirectFile {

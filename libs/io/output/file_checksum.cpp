@@ -6,7 +6,6 @@
 #include <unistd.h>
 
 #include "base/threads.hpp"
-#include "io/huge_pages.hpp"
 #include "io/output/direct_file.hpp"
 
 namespace bw::io {
@@ -33,20 +32,11 @@ bool is_cached(const Fd& file, const Range& range) {
   return (state & 1) != 0;
 }
 
-// The kernel pins a buffer for each direct read, which is far cheaper with huge pages.
-char* page_aligned_buffer(std::size_t bytes) {
-  thread_local Bytes room;
-  if (room.size() < bytes + page_bytes) {
-    room = Bytes(bytes + page_bytes);
-    advise_huge_pages({room.data(), room.size()});
-  }
-  return align_for_direct({reinterpret_cast<char*>(room.data()), room.size()}, 0, bytes).data();
-}
-
 // It goes on from what has been found already. On failure errno says why.
 bool read_rest(const Fd& file, Range& range, std::uint64_t step_bytes) {
   step_bytes = std::min(step_bytes, range.size);
-  char* const buffer = page_aligned_buffer(step_bytes);
+  thread_local Bytes room;
+  char* const buffer = pages_for_direct(room, step_bytes).data();
   while (range.found.size < range.size) {
     const ssize_t count =
         ::pread(file.get(), buffer, std::min(step_bytes, range.size - range.found.size),
