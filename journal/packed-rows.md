@@ -2,6 +2,8 @@
 
 2027-01-08
 
+> **Continued.** [A later page](one-writers-core.md) takes over a quarter off the packed rows.
+
 ## The problem
 On 997 machines the analysis of 3 TB took 9 s, and its catalog came after 94. The one writer needed 4 to 5 processor seconds for a GB of CSV, and no number of machines shortens that.
 We wanted 0.3 of it. Hashing and reading back were the larger part, and have [a page of their own](seals.md). This page is about the rest: the workers printed text and compressed it, and the writer decompressed it.
