@@ -84,6 +84,17 @@ Without that proof, as on NFS or while somebody reads the draft, all of it is re
 
 The buffers for direct reads and writes now begin on a huge page. Writing a GB and reading it back then took 0.13 to 0.14 processor seconds on one host, in place of 0.18 to 0.21.
 
+## On one host
+This is `census --synthetic 1024,1,2400,3600 --seed 91 --blocks 1024,1,8,8 --smooth 8 --machines 8 --processes 4 --freeze m5@3`, which gives 1.5 GB, on 32 idle cores with AVX2. The builds took turns.
+
+| seconds, four runs of each | before (34cf3c59) | after (1e206a82) |
+| --- | --- | --- |
+| from launch to exit | 3.39, 3.24, 3.22, 3.34 | 2.98, 2.87, 2.92, 2.88 |
+| from the job's end to the catalog, in four other runs | 0.46, 0.44, 0.45, 0.54 | 0.11, 0.08, 0.11, 0.07 |
+
+Version 0.1.0 took 5.9 s [on an earlier occasion](lasting-copy.md), so that is about twice as fast, and **misses the 2.5 times that we wanted.** The writer is no longer the cause. The 28 workers that survive are busy until 2.7 s or later,
+and in a profile of a shorter run the whole output had about a twentieth of the processor time.
+
 ## What lost, and wrong guesses
 - We expected copies, hashes and the node to matter. In the steady state they have under 0.1 s for a GB together.
 - The shorter codes at first gained almost nothing in a job: 2.16 and 2.05 s for a GB, against 2.31 and 1.96. Printing took twice as long on those machines as on ours, and rose by 0.16 s.
