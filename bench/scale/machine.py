@@ -23,7 +23,7 @@ from link_floor import link_floor
 from samples import sampling
 
 MAX_DISK_SAMPLE_BYTES = 2 << 30
-PACKED_SHARE = 0.27  # of a catalog's bytes, as its rows travel: see journal/packed-rows.md
+PACKED_SHARE = 0.2  # of a catalog's bytes, as its rows travel: see journal/one-writers-core.md
 MAX_NOTES_OF_A_KIND = 200  # from one machine in one run
 
 
