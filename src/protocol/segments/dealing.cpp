@@ -171,7 +171,13 @@ std::int64_t deal_lost_segments(const ClusterSnapshot& cluster, const SegmentTab
       continue;
     }
     // A machine works on its lowest windows first, so this goes ahead of whatever it has queued.
-    const auto done_after = [](const Hand* hand) { return hand->free_in + hand->turn(); };
+    // A queue that an earlier loss has put off in that way should not be put off again.
+    const auto done_after = [&](const Hand* hand) {
+      const std::int64_t excess = hand->turn() > Timeouts::long_window
+                                      ? hand->uncomputed - wanted_in_hand(cluster, *hand)
+                                      : 0;
+      return hand->free_in + hand->turn() + hand->time_alone() * std::max<std::int64_t>(excess, 0);
+    };
     Hand* best = nullptr;
     hands.for_each([&](Hand& hand) {
       const bool has_room = hand.has_room() && hand.uncomputed < 2 * wanted_in_hand(cluster, hand);
