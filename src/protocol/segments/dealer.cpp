@@ -1,5 +1,6 @@
 #include "protocol/segments/dealer.hpp"
 
+#include "protocol/coordinator/hang_detector.hpp"
 #include "protocol/segments/dealing.hpp"
 #include "protocol/segments/lanes.hpp"
 #include "protocol/segments/scan_plan.hpp"
@@ -54,6 +55,7 @@ void Dealer::on_record(const Record& before, const Record& after) {
   committer_.on_record(before, after);
   deals_.clear();
   rests_until_ = {};
+  checks_asked_at_.reset();
   has_lost_its_seam_ = false;
   if (after.view->rolled_back == after.view->epoch && before.view->epoch != after.view->epoch) {
     knows_all_attempts_ = true;
@@ -125,6 +127,7 @@ void Dealer::write_deals(const ClusterSnapshot& cluster, Hands& hands) {
   if (checkpoint || table_.frontier() == total) {
     const std::int64_t end = checkpoint ? checkpoint->end : total;
     for (const MachineId machine : readers_before(end)) deals[machine.value].check_through = end;
+    if (!checks_asked_at_) checks_asked_at_ = cluster.now;
   }
 
   // A reply is sent at once if its deal is another object than before.
@@ -227,8 +230,38 @@ Round Dealer::listed_through(const ClusterSnapshot& cluster) const {
   return Round(end);
 }
 
+std::vector<MachineId> Dealer::hung_readers(const ClusterSnapshot& cluster) const {
+  constexpr Duration patience = 2 * Timeouts::long_callback;
+  if (!checks_asked_at_ || cluster.now - *checks_asked_at_ < patience) return {};
+  std::vector<CallbackSample> samples;
+  std::set<MachineId> awaited;
+  for (const auto& [machine, heartbeat] : cluster.heartbeats) {
+    samples.push_back(
+        {machine, heartbeat.node.name, &heartbeat.callbacks, heartbeat.slide.is_computing});
+    const std::shared_ptr<const Deal> deal = deal_of(machine);
+    if (deal && deal->check_through && deal->check_through != heartbeat.slide.checked_through)
+      awaited.insert(machine);
+  }
+  std::vector<MachineId> hung;
+  for (const LongCall& call :
+       find_long_calls(samples, cluster.record.health, cluster.standings, cluster.now)) {
+    // The comparison itself looks like the loading of the first uncommitted window, and may be
+    // long.
+    const CallSite& site = call.callback.site;
+    const bool may_compare = site.step == CallSite::loading &&
+                             site.round == round_of_window(committed_windows(cluster.record));
+    if (awaited.contains(call.machine) && call.is_outlier &&
+        Seconds(call.callback.seconds) > patience && site.round <= Round(table_.frontier()) &&
+        !may_compare)
+      hung.push_back(call.machine);
+  }
+  return hung;
+}
+
 std::optional<EpochChange> Dealer::evict_slow_machines(const ClusterSnapshot& cluster) const {
-  if (!cluster.total || cluster.standings.count(Incident::Kind::slow_io, cluster.now) == 0 ||
+  const std::vector<MachineId> hung = hung_readers(cluster);
+  if (!cluster.total ||
+      (hung.empty() && cluster.standings.count(Incident::Kind::slow_io, cluster.now) == 0) ||
       cluster.settings.recovery == Recovery::rollback || !cluster.absences.silent.empty() ||
       cluster.is_commit_at_risk())
     return std::nullopt;
@@ -236,10 +269,13 @@ std::optional<EpochChange> Dealer::evict_slow_machines(const ClusterSnapshot& cl
   EpochChange change(cluster.record);
   change.kind = EpochChange::Kind::move;
   for (const auto& [machine, heartbeat] : cluster.heartbeats) {
-    if (heartbeat.progress.slowest &&
-        cluster.standings.has_slow_io(heartbeat.node.name, cluster.now) &&
-        std::ranges::count(best, machine, &Capacity::machine) == 0)
+    if (std::ranges::count(hung, machine) > 0) {
+      change.evict(machine, "hangs in a window that another machine has finished");
+    } else if (heartbeat.progress.slowest &&
+               cluster.standings.has_slow_io(heartbeat.node.name, cluster.now) &&
+               std::ranges::count(best, machine, &Capacity::machine) == 0) {
       change.evict(machine, "has a slow link or disk");
+    }
   }
   return change.is_needed() ? std::optional(std::move(change)) : std::nullopt;
 }

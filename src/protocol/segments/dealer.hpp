@@ -32,7 +32,8 @@ class Dealer {
   std::optional<Record> commit(const ClusterSnapshot& cluster);
 
   // Every later segment would wait while the seams and pieces of a machine with a slow link or disk
-  // left it. Computing them again is quicker, so it is evicted, and rejoins without any.
+  // left it. Computing them again is quicker, so it is evicted, and rejoins without any. So is one
+  // that holds up a commit because it hangs in a window which another machine has since finished.
   std::optional<EpochChange> evict_slow_machines(const ClusterSnapshot& cluster) const;
 
   bool is_checkpoint_open() const { return committer_.checkpoint().has_value(); }
@@ -53,6 +54,7 @@ class Dealer {
   void add_open(const ClusterSnapshot& cluster, const Hands& hands, std::vector<Deal>& deals);
   void write_deals(const ClusterSnapshot& cluster, Hands& hands);
   std::set<MachineId> readers_before(std::int64_t end) const;
+  std::vector<MachineId> hung_readers(const ClusterSnapshot& cluster) const;
   void measure(const ClusterSnapshot& cluster);
 
   Host& host_;
@@ -65,6 +67,7 @@ class Dealer {
   std::vector<std::shared_ptr<const Deal>> deals_;  // by machine
   bool has_lost_its_seam_ = false;
   Time rests_until_{};
+  std::optional<Time> checks_asked_at_;  // while the readers are to compare their input
   std::uint64_t blocks_moved_;
   std::int64_t ever_dealt_ = 0;  // the windows, as far as this coordinator has heard of them
   Position position_;

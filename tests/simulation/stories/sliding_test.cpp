@@ -191,6 +191,14 @@ TEST(Sliding, AnotherMachineFinishesTheWindowsOfOneThatHangs) {
   EXPECT_LT(story.took(), 12s);
 }
 
+TEST(Sliding, AMachineThatHangsDoesNotLongHoldUpTheCommitOfItsEarlierWindows) {
+  for (Duration wait = 1250ms; wait < 5s; wait += 500ms) {
+    Scenario scenario = long_record(4, 24, 1s);
+    scenario.faults = {{.kind = "hanging-machine", .wait = wait, .machine = 2}};
+    EXPECT_LT(Story(scenario).result.took, 20s) << Seconds(wait).count();
+  }
+}
+
 TEST(Sliding, AStepThatFailsInEveryWindowSoonFailsTheJob) {
   Scenario scenario = long_record(64, 640, 1s);
   for (const Flaw flaw : {Flaw::throws, Flaw::crashes_always}) {
