@@ -230,9 +230,9 @@ Round Dealer::listed_through(const ClusterSnapshot& cluster) const {
   return Round(end);
 }
 
-std::vector<MachineId> Dealer::hung_readers(const ClusterSnapshot& cluster) const {
+std::optional<MachineId> Dealer::find_hung_reader(const ClusterSnapshot& cluster) const {
   constexpr Duration patience = 2 * Timeouts::long_callback;
-  if (!checks_asked_at_ || cluster.now - *checks_asked_at_ < patience) return {};
+  if (!checks_asked_at_ || cluster.now - *checks_asked_at_ < patience) return std::nullopt;
   std::vector<CallbackSample> samples;
   std::set<MachineId> awaited;
   for (const auto& [machine, heartbeat] : cluster.heartbeats) {
@@ -242,40 +242,39 @@ std::vector<MachineId> Dealer::hung_readers(const ClusterSnapshot& cluster) cons
     if (deal && deal->check_through && deal->check_through != heartbeat.slide.checked_through)
       awaited.insert(machine);
   }
-  std::vector<MachineId> hung;
   for (const LongCall& call :
        find_long_calls(samples, cluster.record.health, cluster.standings, cluster.now)) {
-    // The comparison itself looks like the loading of the first uncommitted window, and may be
-    // long.
-    const CallSite& site = call.callback.site;
-    const bool may_compare = site.step == CallSite::loading &&
-                             site.round == round_of_window(committed_windows(cluster.record));
-    if (awaited.contains(call.machine) && call.is_outlier &&
-        Seconds(call.callback.seconds) > patience && site.round <= Round(table_.frontier()) &&
-        !may_compare)
-      hung.push_back(call.machine);
+    if (!awaited.contains(call.machine) || !call.is_outlier ||
+        Seconds(call.callback.seconds) < patience)
+      continue;
+    // The comparison itself counts as a call in the first uncommitted window, and may be long.
+    const auto window = static_cast<std::int64_t>(call.callback.site.round.value) - 1;
+    if (window <= committed_windows(cluster.record) || window >= table_.frontier()) continue;
+    const SegmentTable::Segment& segment = std::prev(table_.segments().upper_bound(window))->second;
+    if (segment.attempts.front().machine != call.machine) return call.machine;
   }
-  return hung;
+  return std::nullopt;
 }
 
 std::optional<EpochChange> Dealer::evict_slow_machines(const ClusterSnapshot& cluster) const {
-  const std::vector<MachineId> hung = hung_readers(cluster);
+  const std::optional<MachineId> hung = find_hung_reader(cluster);
   if (!cluster.total ||
-      (hung.empty() && cluster.standings.count(Incident::Kind::slow_io, cluster.now) == 0) ||
+      (!hung && cluster.standings.count(Incident::Kind::slow_io, cluster.now) == 0) ||
       cluster.settings.recovery == Recovery::rollback || !cluster.absences.silent.empty() ||
       cluster.is_commit_at_risk())
     return std::nullopt;
-  const std::vector<Capacity> best = capacities(cluster, cluster.view, cluster.record.health, {});
   EpochChange change(cluster.record);
   change.kind = EpochChange::Kind::move;
+  if (hung) {
+    change.evict(*hung, "hangs in a window that another machine has finished");
+    return change;
+  }
+  const std::vector<Capacity> best = capacities(cluster, cluster.view, cluster.record.health, {});
   for (const auto& [machine, heartbeat] : cluster.heartbeats) {
-    if (std::ranges::count(hung, machine) > 0) {
-      change.evict(machine, "hangs in a window that another machine has finished");
-    } else if (heartbeat.progress.slowest &&
-               cluster.standings.has_slow_io(heartbeat.node.name, cluster.now) &&
-               std::ranges::count(best, machine, &Capacity::machine) == 0) {
+    if (heartbeat.progress.slowest &&
+        cluster.standings.has_slow_io(heartbeat.node.name, cluster.now) &&
+        std::ranges::count(best, machine, &Capacity::machine) == 0)
       change.evict(machine, "has a slow link or disk");
-    }
   }
   return change.is_needed() ? std::optional(std::move(change)) : std::nullopt;
 }

@@ -54,7 +54,7 @@ class Dealer {
   void add_open(const ClusterSnapshot& cluster, const Hands& hands, std::vector<Deal>& deals);
   void write_deals(const ClusterSnapshot& cluster, Hands& hands);
   std::set<MachineId> readers_before(std::int64_t end) const;
-  std::vector<MachineId> hung_readers(const ClusterSnapshot& cluster) const;
+  std::optional<MachineId> find_hung_reader(const ClusterSnapshot& cluster) const;
   void measure(const ClusterSnapshot& cluster);
 
   Host& host_;
