@@ -1,5 +1,6 @@
 #include "protocol/segments/dealer.hpp"
 
+#include "protocol/coordinator/hang_detector.hpp"
 #include "protocol/segments/dealing.hpp"
 #include "protocol/segments/lanes.hpp"
 #include "protocol/segments/scan_plan.hpp"
@@ -54,6 +55,7 @@ void Dealer::on_record(const Record& before, const Record& after) {
   committer_.on_record(before, after);
   deals_.clear();
   rests_until_ = {};
+  checks_asked_at_.reset();
   has_lost_its_seam_ = false;
   if (after.view->rolled_back == after.view->epoch && before.view->epoch != after.view->epoch) {
     knows_all_attempts_ = true;
@@ -125,6 +127,7 @@ void Dealer::write_deals(const ClusterSnapshot& cluster, Hands& hands) {
   if (checkpoint || table_.frontier() == total) {
     const std::int64_t end = checkpoint ? checkpoint->end : total;
     for (const MachineId machine : readers_before(end)) deals[machine.value].check_through = end;
+    if (!checks_asked_at_) checks_asked_at_ = cluster.now;
   }
 
   // A reply is sent at once if its deal is another object than before.
@@ -227,14 +230,46 @@ Round Dealer::listed_through(const ClusterSnapshot& cluster) const {
   return Round(end);
 }
 
+std::optional<MachineId> Dealer::find_hung_reader(const ClusterSnapshot& cluster) const {
+  constexpr Duration patience = 2 * Timeouts::long_callback;
+  if (!checks_asked_at_ || cluster.now - *checks_asked_at_ < patience) return std::nullopt;
+  std::vector<CallbackSample> samples;
+  std::set<MachineId> awaited;
+  for (const auto& [machine, heartbeat] : cluster.heartbeats) {
+    samples.push_back(
+        {machine, heartbeat.node.name, &heartbeat.callbacks, heartbeat.slide.is_computing});
+    const std::shared_ptr<const Deal> deal = deal_of(machine);
+    if (deal && deal->check_through && deal->check_through != heartbeat.slide.checked_through)
+      awaited.insert(machine);
+  }
+  for (const LongCall& call :
+       find_long_calls(samples, cluster.record.health, cluster.standings, cluster.now)) {
+    if (!awaited.contains(call.machine) || !call.is_outlier ||
+        Seconds(call.callback.seconds) < patience)
+      continue;
+    // The comparison itself counts as a call in the first uncommitted window, and may be long.
+    const auto window = static_cast<std::int64_t>(call.callback.site.round.value) - 1;
+    if (window <= committed_windows(cluster.record) || window >= table_.frontier()) continue;
+    const SegmentTable::Segment& segment = std::prev(table_.segments().upper_bound(window))->second;
+    if (segment.attempts.front().machine != call.machine) return call.machine;
+  }
+  return std::nullopt;
+}
+
 std::optional<EpochChange> Dealer::evict_slow_machines(const ClusterSnapshot& cluster) const {
-  if (!cluster.total || cluster.standings.count(Incident::Kind::slow_io, cluster.now) == 0 ||
+  const std::optional<MachineId> hung = find_hung_reader(cluster);
+  if (!cluster.total ||
+      (!hung && cluster.standings.count(Incident::Kind::slow_io, cluster.now) == 0) ||
       cluster.settings.recovery == Recovery::rollback || !cluster.absences.silent.empty() ||
       cluster.is_commit_at_risk())
     return std::nullopt;
-  const std::vector<Capacity> best = capacities(cluster, cluster.view, cluster.record.health, {});
   EpochChange change(cluster.record);
   change.kind = EpochChange::Kind::move;
+  if (hung) {
+    change.evict(*hung, "hangs in a window that another machine has finished");
+    return change;
+  }
+  const std::vector<Capacity> best = capacities(cluster, cluster.view, cluster.record.health, {});
   for (const auto& [machine, heartbeat] : cluster.heartbeats) {
     if (heartbeat.progress.slowest &&
         cluster.standings.has_slow_io(heartbeat.node.name, cluster.now) &&
