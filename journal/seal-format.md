@@ -30,5 +30,11 @@ A Parquet folder has only format 2, with an entry for each file. It holds an emp
 Because of the XOR, files can be added to a folder or a store, or removed from it, and the result sealed without reading the others. [Appending](appending.md) needs that.
 
 ## In a bucket
-There is only format 1. The value of an entry is made of the MD5s that the server's ETags confirm, and those are already computed where the pieces are made.
+Apart from Parquet there is only format 1. The value of an entry is made of the MD5s that the server's ETags confirm, and those are already computed where the pieces are made.
 A chunk's value is its MD5. A single file's is the MD5 of its parts' MD5s, and its seal is in the metadata `blockwork`. A store's seal has its second number shifted left by one bit, which says which kind of key its chunks have.
+
+A Parquet table has format 3, which lies [inside the file](parts-by-errand.md), just before the footer. Its numbers are little-endian and have 64 bits. An MD5 is two of them: its first and its last 16 hexadecimal digits.
+
+1. For each part of the upload but the last: the offset at which that part ends, and its MD5.
+2. The count of those entries, and the eight letters `bw-seal3`.
+3. The 16 bytes of the digest. The value of its one entry is the MD5 of the last part, which holds all of this and the footer, with zeros in the digest's place.

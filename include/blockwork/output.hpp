@@ -87,6 +87,8 @@ struct OutputContext {
   RunId run{};  // known from Output::on_run on
   // The words of jobs that --from-start has dropped. Their writers may only have stalled.
   std::vector<std::string> dropped_jobs{};
+  // In a large job, only the machines through which the others join try out an object store.
+  bool tries_storage = true;
 };
 
 // Where and when a piece was emitted.

@@ -9,8 +9,6 @@ constexpr std::uint64_t greeting = 0;
 constexpr std::uint64_t max_bytes_of_a_node = 32 << 20;
 constexpr std::size_t max_nodes_of_an_errand = 3;
 constexpr std::size_t errands_timed = 16;
-// A node that has been silent for this many times the patience is no longer waited for.
-constexpr int times_until_given_up = 3;
 
 }  // namespace
 
@@ -39,7 +37,7 @@ void ErrandQueue::set_nodes(const std::set<Address>& nodes, Time now) {
 }
 
 bool ErrandQueue::has_nodes(Time now) const {
-  const Duration limit = times_until_given_up * patience();
+  const Duration limit = silence_to_give_up();
   return std::ranges::any_of(runners_, [&](auto& one) { return one.second.silence(now) < limit; });
 }
 
@@ -78,7 +76,7 @@ void ErrandQueue::tick(Time now) {
     if (awaits_any(errand, limit, now)) continue;
     if (is_anyone_left && errand.asked.size() < max_nodes_of_an_errand) {
       is_anyone_idle = is_anyone_idle && ask_idlest(errand, now);
-    } else if (!awaits_any(errand, times_until_given_up * limit, now)) {
+    } else if (!awaits_any(errand, silence_to_give_up(), now)) {
       finish_(errands_.extract(here).key(), std::nullopt);
     }
   }
@@ -88,6 +86,10 @@ void ErrandQueue::tick(Time now) {
 Duration ErrandQueue::patience() const {
   if (recent_.empty()) return Timeouts::role_timeout;
   return std::max(Timeouts::role_timeout / 4, 3 * std::ranges::max(recent_));
+}
+
+Duration ErrandQueue::silence_to_give_up() const {
+  return 3 * std::max(patience(), Timeouts::role_timeout);
 }
 
 bool ErrandQueue::awaits_any(const Errand& errand, Duration max_silence, Time now) const {

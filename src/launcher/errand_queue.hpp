@@ -45,7 +45,8 @@ class ErrandQueue {
     std::vector<Address> asked{};
   };
 
-  Duration patience() const;
+  Duration patience() const;  // after which another node is asked too
+  Duration silence_to_give_up() const;
   bool awaits_any(const Errand& errand, Duration max_silence, Time now) const;
   bool ask_idlest(Errand& errand, Time now);
 

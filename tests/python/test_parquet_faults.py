@@ -1,5 +1,7 @@
 """A Parquet table that separate machines write to a file server or a bucket: complete or absent, whatever happens."""
 
+import contextlib
+import functools
 import io
 import json
 import os
@@ -9,6 +11,7 @@ import threading
 
 import numpy as np
 import pandas as pd
+import pyarrow.csv
 import pyarrow.parquet as pq
 import pytest
 from harness import BLOCKWORK, blockwork, wait_until, words
@@ -45,21 +48,28 @@ job.run(report, commit="every")
 """
 
 
+def window_of(piece):
+    return int(os.path.basename(piece).split("-")[2])
+
+
 class Writing:
-    def __init__(self, jobs, s3):
+    def __init__(self, jobs, s3, ending="parquet"):
         self.jobs, self.s3 = jobs, s3
-        self.path = "s3://bucket/table.parquet" if s3 else jobs.folder / "table.parquet"
+        self.path = f"s3://bucket/table.{ending}" if s3 else jobs.folder / "table.parquet"
         self.shim = Shim.create(jobs.folder / "dials")
         self.shim.allow(FOR_EVER)
         self.shim.is_nfs = True
         (jobs.folder / "job.py").write_text(JOB)
         assert blockwork("secret", jobs.folder / "secret").returncode == 0
 
-    def start(self):
+    def start(self, before_each=lambda name: None):
         options = "--listen 127.0.0.1 --machines 3 --processes 1 --secret secret --ledger ledger --"
         program = [*words(options), sys.executable, "job.py", self.path]
-        self.nodes = [self.jobs.spawn([*self.shim.prefix, BLOCKWORK, "node", "--name", name, "--store", name, *program],
-                                      self.jobs.folder / name) for name in "abc"]
+        self.nodes = []
+        for name in "abc":
+            before_each(name)
+            command = [*self.shim.prefix, BLOCKWORK, "node", "--name", name, "--store", name, *program]
+            self.nodes.append(self.jobs.spawn(command, self.jobs.folder / name))
         return self
 
     def start_and_hold(self):
@@ -76,7 +86,7 @@ class Writing:
 
     def staged(self, window):
         every = [url for url in self.s3.list() if "/pieces-" in url] if self.s3 else staged_files(self.jobs.folder)
-        return [one for one in every if os.path.basename(one).split("-")[2] == str(window)]
+        return [one for one in every if window_of(one) == window]
 
     def is_absent(self):
         return not (self.s3.list(self.path) if self.s3 else self.path.exists())
@@ -87,9 +97,12 @@ class Writing:
         files = [io.BytesIO(self.s3.get(self.path))] if self.s3 else sorted(self.path.glob("part-*"))
         noise = [np.random.default_rng(seed).normal(size=count)
                  for seed, count in zip(seeds, filter(None, COUNTS), strict=True)]
-        assert np.array_equal(pd.read_parquet(files[0] if self.s3 else self.path).noise, np.concatenate(noise))
-        assert [footer.row_group(i).num_rows for footer in map(pq.read_metadata, files)
-                for i in range(footer.num_row_groups)] == [100_000, 503, *COUNTS[3:21], 70_000]
+        if str(self.path).endswith(".csv"):
+            assert np.array_equal(pyarrow.csv.read_csv(files[0])["noise"], np.concatenate(noise))
+        else:
+            assert np.array_equal(pd.read_parquet(files[0] if self.s3 else self.path).noise, np.concatenate(noise))
+            assert [footer.row_group(i).num_rows for footer in map(pq.read_metadata, files)
+                    for i in range(footer.num_row_groups)] == [100_000, 503, *COUNTS[3:21], 70_000]
         if without is None:
             assert not self.s3 or self.s3.list() + self.s3.open_uploads() == [self.path]
             assert not leftovers(self.jobs.folder)
@@ -100,12 +113,28 @@ def writing(request, jobs):
     return Writing(jobs, request.getfixturevalue("s3") if request.param == "bucket" else None)
 
 
-def test_the_rows_pass_through_no_replica_and_the_writer_reads_only_one_end(writing):
-    writing.start().check()
+def test_the_rows_pass_through_no_replica_and_the_writer_needs_only_one_end(writing, monkeypatch):
+    has_ended, copies = threading.Event(), []
+
+    def keep_early_pieces_from_the_writer(name, request):
+        copies.extend(request.headers.get_all("x-amz-copy-source", []))
+        is_piece = request.method == "GET" and "/pieces-" in request.target
+        if is_piece and window_of(request.target) < 18 and writing.writer().dir.name == name:
+            has_ended.wait()
+            return 504, {}, b""
+        return request.send()
+
+    with contextlib.ExitStack() as stack:
+        def give_own_proxy(name):
+            if writing.s3:
+                hook = functools.partial(keep_early_pieces_from_the_writer, name)
+                stack.enter_context(hooked(writing.s3, monkeypatch, hook))
+                stack.callback(has_ended.set)
+
+        writing.start(give_own_proxy).check()
     assert sum(file.stat().st_size for file in writing.jobs.folder.glob("?/?/**/*") if file.is_file()) < 1_000_000
-    if writing.s3:
-        assert writing.s3.counts()["bytes_down"] < len(writing.s3.get(writing.path)) / 4
-    else:  # only a staged file has a time in whole seconds
+    assert not copies
+    if not writing.s3:  # only a staged file has a time in whole seconds
         assert [file.stat().st_mtime_ns % 10**9 for file in sorted(writing.path.glob("part-*"))[2:]] == [0] * 19
 
 
@@ -142,10 +171,10 @@ def test_a_committed_piece_that_is_harmed_is_made_again(writing, harm):
     assert any("running the job again" in node.stderr for node in writing.nodes)
 
 
-def test_a_store_whose_etags_are_no_hashes_gets_its_parts_from_the_writer(jobs, s3, monkeypatch):
+def test_a_store_whose_etags_are_no_hashes_gets_the_right_rows(jobs, s3, monkeypatch):
     def as_if_encrypted(request):
         status, headers, body = request.send()
-        if request.method == "HEAD" and "/pieces-" in request.target:
+        if "/pieces-" in request.target:
             headers = {name: f'"{"a" * 32}"' if name.lower() == "etag" else value for name, value in headers.items()}
         return status, headers, body
 
@@ -159,8 +188,28 @@ def test_failing_requests_cost_only_time(jobs, s3):
     assert s3.counts()["lose_reply"] > 0
 
 
-@pytest.mark.parametrize("target", ["/attempt-", "/table.parquet?"])
-def test_a_dead_writers_request_to_complete_an_upload_comes_too_late(jobs, s3, monkeypatch, target):
+def test_a_part_that_comes_after_the_end_changes_nothing(jobs, s3, monkeypatch):
+    late, has_ended = [], threading.Event()
+
+    def hold_the_first(request):
+        if late or "partNumber=1&" not in request.target:
+            return request.send()
+        late.append(request)
+        has_ended.wait()
+        return 504, {}, b""
+
+    with hooked(s3, monkeypatch, hold_the_first):
+        try:
+            (writing := Writing(jobs, s3)).start().check()
+        finally:
+            has_ended.set()
+    with contextlib.suppress(ConnectionError):  # The server may hang up before it has the body.
+        assert late[0].send()[0] == 404
+    writing.check()
+
+
+@pytest.mark.parametrize("ending, target", [("csv", "/attempt-"), ("parquet", "/table.parquet?")])
+def test_a_dead_writers_request_to_complete_an_upload_comes_too_late(jobs, s3, monkeypatch, ending, target):
     late, has_ended = [], threading.Event()
 
     def hold_the_first(request):
@@ -172,7 +221,7 @@ def test_a_dead_writers_request_to_complete_an_upload_comes_too_late(jobs, s3, m
 
     with hooked(s3, monkeypatch, hold_the_first):
         try:
-            writing = Writing(jobs, s3).start()
+            writing = Writing(jobs, s3, ending).start()
             wait_until(lambda: late, "the request")
             (writer := writing.writer()).kill()
             writing.check(without=writer)

@@ -9,6 +9,8 @@ import struct
 import tarfile
 from pathlib import Path
 
+import blockwork as bw
+import numpy as np
 import pandas as pd
 import pytest
 import xarray as xr
@@ -123,3 +125,17 @@ def test_so_is_a_large_one_whose_seal_is_an_attribute(tmp_path):
     assert not is_replaced(output)
     flip_a_bit(output, 5 << 20)
     assert is_replaced(output)
+
+
+def test_parquet_in_a_bucket_has_format_3(s3):
+    def md5(data):
+        return struct.pack("<QQ", *struct.unpack(">QQ", hashlib.md5(data).digest()))
+
+    job = bw.Job(blocks=1)
+    job.load(lambda: np.random.default_rng(1).integers(2**63, size=1_200_000))
+    job.write_table(bw.Table(url := "s3://bucket/out.parquet", {"noise": "i8"}), lambda own: {"noise": own})
+    job.run(processes=1)
+    data, part = s3.get(url), 8 << 20
+    footer = len(data) - 8 - struct.unpack("<I", data[-8:-4])[0]
+    digest = hash_of_files("out.parquet", {"": md5(data[part:footer - 16] + bytes(16) + data[footer:])})
+    assert data[:footer].endswith(struct.pack("<Q16sQ8sQQ", part, md5(data[:part]), 1, b"bw-seal3", *digest))

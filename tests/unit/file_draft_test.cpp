@@ -1,4 +1,4 @@
-// A CSV in an object store that has more ranges than an upload may have parts.
+// A single file in an object store, with few parts allowed so that it soon has too many ranges.
 
 #include <gmock/gmock.h>
 
@@ -6,47 +6,120 @@
 #include <random>
 
 #include "io/output/bucket_draft.hpp"
+#include "io/output/bucket_parts.hpp"
+#include "io/output/range_cutter.hpp"
 #include "object_store_rig.hpp"
 
 namespace bw::io {
 namespace {
 
-class TooManyRanges : public testing::Test {
- protected:
-  static constexpr std::int64_t max_parts = 2;
-  static constexpr std::int64_t ranges = 5;
+Bytes noise(std::size_t size) {
+  Bytes bytes(size);
+  std::generate_n(reinterpret_cast<std::uint64_t*>(bytes.data()), size / 8, std::mt19937_64(1));
+  return bytes;
+}
 
+// The parameter says whether other machines run errands.
+class FileInBucket : public testing::TestWithParam<bool> {
+ protected:
   void SetUp() override {
     if (!store_.is_running()) GTEST_SKIP() << "the S3 server needs Go";
-    destination_.emplace(url_);
+  }
+
+  void open(const std::string& name, std::int64_t max_parts) {
+    destination_.emplace("s3://bucket/" + name);
     destination_->prepare({"job", "m0", 1});
+    destination_->set_runners({[] { return GetParam(); },
+                               [this](const Bytes& errand, auto) {
+                                 ++errands_;
+                                 return run_errand_for_part(*destination_, errand);
+                               }});
     destination_->area().begin_attempt("attempt-1");
     const std::string area = beside(*destination_, destination_->name_of_area()) + "/";
     draft_ = make_file_draft(*destination_, area, area + "attempt-1/", max_parts);
-    text_ = Bytes((ranges - 1) * Draft::range_bytes + 1000);
-    std::mt19937_64 random(1);
-    std::generate_n(reinterpret_cast<std::uint64_t*>(text_.data()), text_.size() / 8, random);
-    for (std::int64_t i = ranges - 1; i >= 0; --i) {
-      const std::size_t bytes = i == ranges - 1 ? 1000 : Draft::range_bytes;
-      draft_->put_range(i, {text_.slice(i * Draft::range_bytes, bytes)});
-    }
   }
 
+  objects::Contents publish() {
+    draft_->publish();
+    objects::Contents found = client_.get(destination_->path()).value();
+    EXPECT_TRUE(is_intact(*destination_, found.object, Scrutiny::in_full));
+    return found;
+  }
+
+  objects::Contents publish_with_footer(const Bytes& rows) {
+    destination_->area().store(std::array{StagingArea::File{"pieces-0/0", rows}}, 0);
+    draft_->expect_footer();
+    RangeCutter cutter(*destination_, *draft_);
+    cutter.append({{}, "pieces-0/0", 0, rows.size(), md5_of(rows)});
+    draft_->put_footer(cutter.take_rest(), Bytes::copy_of(footer));
+    return publish();
+  }
+
+  bool is_intact_with(const std::string& bytes) {
+    client_.put(destination_->path(), bytes);
+    return is_intact(*destination_, client_.head(destination_->path()).value(), Scrutiny::in_full);
+  }
+
+  static constexpr std::string_view footer{"foot\4\0\0\0PAR1", 12};
   const storage_rig::ObjectStore store_;
-  const std::string url_ = "s3://bucket/out.csv";
+  const objects::Client client_;
   std::optional<Destination> destination_;
   std::unique_ptr<Draft> draft_;
-  Bytes text_;
+  std::atomic<int> errands_ = 0;
 };
 
-TEST_F(TooManyRanges, AreJoinedIntoFewerParts) {
-  draft_->publish();
-  const auto found = objects::Client().get(url_);
-  ASSERT_TRUE(found);
-  EXPECT_TRUE(found->bytes == text_.text());
-  EXPECT_THAT(found->object.etag, testing::HasSubstr("-2"));
-  EXPECT_TRUE(is_intact(*destination_, found->object, Scrutiny::in_full));
+TEST_P(FileInBucket, TooManyRangesOfACsvAreJoinedIntoFewerParts) {
+  constexpr std::int64_t ranges = 5;
+  open("out.csv", /*max_parts=*/2);
+  const Bytes text = noise((ranges - 1) * Draft::range_bytes + 1000);
+  for (std::int64_t i = ranges - 1; i >= 0; --i) {
+    const std::size_t bytes = i == ranges - 1 ? 1000 : Draft::range_bytes;
+    draft_->put_range(i, {text.slice(i * Draft::range_bytes, bytes)});
+  }
+  const objects::Contents found = publish();
+  EXPECT_TRUE(found.bytes == text.text());
+  EXPECT_THAT(found.object.etag, testing::HasSubstr("-2"));
+  EXPECT_EQ(errands_, GetParam() ? 2 : 0);
 }
+
+TEST_P(FileInBucket, ThePartsOfParquetGrow) {
+  open("out.parquet", /*max_parts=*/7);  // The fifth has twice the size.
+  const Bytes rows = noise(6 * Draft::range_bytes + 1000);
+  const objects::Contents found = publish_with_footer(rows);
+  EXPECT_TRUE(found.bytes.starts_with(rows.text()) && found.bytes.ends_with(footer));
+  EXPECT_THAT(found.object.etag, testing::HasSubstr("-6"));
+  EXPECT_EQ(errands_, GetParam() ? 5 : 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(, FileInBucket, testing::Bool());
+
+using InnerSeal = FileInBucket;
+
+TEST_P(InnerSeal, SurvivesACopyButNoEditOfAnEarlierPart) {
+  open("out.parquet", max_upload_parts);
+  std::string bytes = publish_with_footer(noise(Draft::range_bytes)).bytes;
+  EXPECT_TRUE(is_intact_with(bytes));
+  for (const std::int64_t at :
+       {0L, Draft::range_bytes, Draft::range_bytes + 7, Draft::range_bytes + 8}) {
+    bytes[at] ^= 1;
+    EXPECT_FALSE(is_intact_with(bytes)) << at;
+    bytes[at] ^= 1;
+  }
+}
+
+TEST_P(InnerSeal, FailsIfAnyByteOfTheLastPartIsChangedOrMissing) {
+  open("out.parquet", max_upload_parts);
+  const std::string bytes = publish_with_footer(noise(8)).bytes;
+  for (std::size_t at = 0; at < bytes.size(); ++at) {
+    std::string edited = bytes;
+    edited[at] ^= 1;
+    EXPECT_FALSE(is_intact_with(edited)) << at;
+    EXPECT_FALSE(is_intact_with(bytes.substr(at + 1))) << at;
+  }
+  EXPECT_TRUE(is_intact_with(bytes));
+}
+
+INSTANTIATE_TEST_SUITE_P(, InnerSeal, testing::Values(false));
 
 }  // namespace
 }  // namespace bw::io

@@ -46,21 +46,10 @@ class BucketArea final : public StagingArea {
     return found;
   }
 
-  // Every machine sees the store. The marker only shows at once whether we may write to it.
+  // Every machine sees the store.
   void enter() override {
-    const std::string marker = root() + "markers/" + short_hash(destination_.context().machine);
-    client_.put(marker, "");
-    client_.remove(marker);
-    destination_.format() == Format::zarr ? try_copy(marker) : try_upload(marker);
+    if (destination_.context().tries_storage) try_rights();
     is_shared_ = true;
-    remove_late_pieces(destination_);
-    if (destination_.format() != Format::zarr) {
-      client_.list_uploads(url());  // a right of its own, which the writer needs only at the end
-      return;
-    }
-    std::string objection = objection_to_claim(client_.get(claim_url()), root());
-    if (objection.empty()) objection = objection_to_unsettled(destination_);
-    if (!objection.empty()) throw BadInput(fmt::format("cannot write {}: {}", url(), objection));
   }
 
   void leave(bool is_over) noexcept override try {
@@ -155,6 +144,22 @@ class BucketArea final : public StagingArea {
   std::string claim_url() const { return url() + "/" + Claim::key; }
   std::string alive(const std::string& attempt) const {
     return root() + attempt + "/" + alive_name;
+  }
+
+  // The marker only shows at once whether we may write to the store.
+  void try_rights() const {
+    const std::string marker = root() + "markers/" + short_hash(destination_.context().machine);
+    client_.put(marker, "");
+    client_.remove(marker);
+    destination_.format() == Format::zarr ? try_copy(marker) : try_upload(marker);
+    remove_late_pieces(destination_);
+    if (destination_.format() != Format::zarr) {
+      client_.list_uploads(url());  // a right of its own, which the writer needs only at the end
+      return;
+    }
+    std::string objection = objection_to_claim(client_.get(claim_url()), root());
+    if (objection.empty()) objection = objection_to_unsettled(destination_);
+    if (!objection.empty()) throw BadInput(fmt::format("cannot write {}: {}", url(), objection));
   }
 
   // These two try what only publishing needs, so that the lack of it does not cost a whole job.
