@@ -1,8 +1,7 @@
 """One machine's share of a batch of runs. Start it on each, with the same runs.
 
-A run is a load of loads.py, and then any of the faults of faults.py: `census+m7@5+cold`. The machine that has written
-the catalog then times its own disk and link. The machine named by --founder starts before the others, and so is the
-first coordinator.
+A run is a load of loads.py, and then any of the faults of faults.py: `census+m7@5+cold`. The machine named by --founder
+starts before the others, and so is the first coordinator.
 """
 import argparse
 import gzip
@@ -18,8 +17,10 @@ from pathlib import Path
 import barrier
 import faults
 import loads
+import output_store
 from disk_floor import disk_floor
 from link_floor import link_floor
+from samples import sampling
 
 MAX_DISK_SAMPLE_BYTES = 2 << 30
 PACKED_SHARE = 0.27  # of a catalog's bytes, as its rows travel: see journal/packed-rows.md
@@ -35,7 +36,8 @@ def parse_options():
                         help="HOST,HOST,HOST on which ledger.sh runs")
     parser.add_argument("--hosts", type=lambda text: text.split(","), required=True,
                         help="HOST,HOST,...: the name by which each machine is reached")
-    parser.add_argument("--servers", type=lambda text: text.split(","), help="HOST,HOST,... on which store.py runs")
+    parser.add_argument("--servers", type=lambda text: text.split(","),
+                        help="HOST,HOST,... on which store.py or output_store.py runs")
     parser.add_argument("--index", type=int, required=True, help="of this machine among those, from 0")
     parser.add_argument("--batch", required=True, help="a name that this ledger has not seen")
     parser.add_argument("--processes", type=int, help="workers of a machine; by default, one for each core")
@@ -45,6 +47,7 @@ def parse_options():
     parser.add_argument("--peers", type=int, default=32, help="how many hosts the others join through; 0 for none")
     parser.add_argument("--timeout", type=float, default=120, help="seconds for each run")
     parser.add_argument("--keep-snapshots", metavar="FIRST:END", help="of each catalog, for check_snapshots.py")
+    parser.add_argument("--floors", action="store_true", help="each catalog's writer then times its disk and its link")
     parser.add_argument("runs", nargs="+")
     options = parser.parse_args()
     options.machines = len(options.hosts)
@@ -63,7 +66,8 @@ def node_command(options, job, load, store):
         "--machines", options.machines, "--secret", keys / "secret", "--job", job, "--ledger", ledger,
         "--ledger-ca", keys / "ca.crt", "--ledger-cert", keys / "client.crt", "--ledger-key", keys / "client.key",
         *(f"{name}={value}" for name, value in optional.items() if value),
-        "--", blockwork, *loads.command(load, options.machines, options.servers), *options.job_options, "--json"]]
+        "--", blockwork, *loads.command(load, options.machines, options.servers, output_store.catalog_of(job)),
+        *options.job_options, "--json"]]
 
 
 def processor_seconds():
@@ -102,6 +106,8 @@ def examine_catalog(options, job, folder, note):
     if options.keep_snapshots:
         rows = rows_of_snapshots(catalog, *map(int, options.keep_snapshots.split(":")))
         (options.scratch / f"{job}.csv.gz").write_bytes(gzip.compress(rows, 1))
+    if not options.floors:
+        return
     packed = round(size * PACKED_SHARE)
     shutil.rmtree(folder)
     os.sync()
@@ -144,9 +150,10 @@ def take_part(options, job, run, folder):
         time.sleep(head_start)
         in_force = faults.Faults(options, job, process, folder / f"store/logs/m{options.index}.jsonl", note)
         threads = [in_force.start(name) for name in fault_names]
-        printed, said = process.communicate()
+        with sampling() as samples:
+            printed, said = process.communicate()
         note("command-ended", status=process.returncode, outcome=json.loads(printed or "{}"), said=said[-1000:],
-             processor_seconds=[round(b - a, 2) for a, b in zip(before, processor_seconds())])
+             processor_seconds=[round(b - a, 2) for a, b in zip(before, processor_seconds())], samples=samples)
         in_force.ended.set()
         for thread in filter(None, threads):
             thread.join()
@@ -160,6 +167,8 @@ def main():
     options = parse_options()
     if options.host is None:
         return
+    if options.servers:
+        os.environ |= output_store.environment(options.servers, options.index)
     (options.keys / "secret").chmod(0o600)
     options.out.mkdir(parents=True, exist_ok=True)
     folder = options.scratch / "job"

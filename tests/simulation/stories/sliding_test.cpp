@@ -3,6 +3,7 @@
 
 #include <gtest/gtest.h>
 
+#include "known_issue.hpp"
 #include "run.hpp"
 
 namespace bw::sim {
@@ -26,8 +27,10 @@ Scenario long_record(std::uint32_t machines, std::int64_t windows, Duration wind
 }
 
 struct Story : Observer {
-  explicit Story(const Scenario& scenario) : run(scenario, false) {
+  explicit Story(const Scenario& scenario, void (*prepare)(World&) = nullptr)
+      : run(scenario, false) {
     run.world().add_observer(*this);
+    if (prepare != nullptr) prepare(run.world());
     result = run.finish();
     EXPECT_FALSE(result.violation) << result.violation->text;
     fmt::print("{:.2f} s, {:.1f} windows loaded, {} commits\n", took().count(), windows_loaded(),
@@ -103,6 +106,63 @@ TEST(Sliding, DeathsWithReplacementsCostLessThanAQuarter) {
     scenario.late[12 + death] = 2500ms * (death + 1);
   }
   EXPECT_LT(Story(scenario).took(), 1.25 * usual);
+}
+
+// Windows of so many seconds, and no others, for a team of two machines each.
+Scenario two_teams(Duration window_time, const char* fault) {
+  Scenario scenario = long_record(4, 2, 2 * window_time);
+  scenario.faults = {{.kind = fault, .wait = 500ms, .machine = 3}};
+  return scenario;
+}
+
+// Its team is too slow to end its window within the grace, so the other team has begun it too.
+TEST(Sliding, AMachineThatLeavesCostsNoRecoveryIfOthersAlreadyComputeItsWindow) {
+  for (const Recovery recovery : {Recovery::replay, Recovery::rollback}) {
+    Scenario scenario = two_teams(5500ms, "notice-to-one");
+    scenario.settings.recovery = recovery;
+    sim::Run run(scenario, false);
+    run.world().machines[3].slowness = 5;
+    const RunResult result = run.finish();
+    EXPECT_FALSE(result.violation) << result.violation->text;
+    EXPECT_TRUE(result.events.contains("duplicate") && result.events.contains("gone:left"));
+    EXPECT_EQ(run.world().ledger.record()->counters.recoveries, 0);
+  }
+}
+
+TEST(Sliding, AJobEndsInSpiteOfNoticesToAllIfItsLastWindowsEndWithinTheGrace) {
+  EXPECT_TRUE(Story(two_teams(15s, "notice-to-all")).record().is_done());
+}
+
+// Shows an open bug, which is that a checker says this. Any other failure is unexpected.
+void expect_violation(const Scenario& scenario, const std::string& text, std::string_view page) {
+  const std::optional<Violation> violation = sim::Run(scenario, false).finish().violation;
+  ASSERT_TRUE(!violation || violation->text.ends_with(text)) << violation->text;
+  known_issue(page, [&] { EXPECT_FALSE(violation); });
+}
+
+TEST(Sliding, MachinesAreLetGoThoughTheirWindowsOutlastTheGrace) {
+  expect_violation(two_teams(25s, "notice-to-all"), "was not let go within its grace",
+                   "a-window-that-outlasts-the-grace-gets-no-verdict");
+}
+
+// A machine commits over a thousand pieces alone, and is then joined by a distant one.
+Scenario late_second_replica() {
+  Scenario scenario = long_record(2, 1500, 20ms);
+  scenario.hardware.latency = 40ms;
+  scenario.hardware.spares = 1;
+  scenario.settings.machines = 1;
+  scenario.faults = {{.kind = "spare-starts", .wait = 24s, .machine = 1, .lasts = 0s}};
+  return scenario;
+}
+
+TEST(Sliding, ALongLogOfSmallPiecesSoonGetsItsSecondReplica) {
+  EXPECT_TRUE(Story(late_second_replica()).record().is_done());
+}
+
+TEST(Sliding, SoDoesOneWhosePiecesAreFetchedOneAtATime) {
+  Scenario scenario = late_second_replica();
+  scenario.settings.output_window_bytes = 1;
+  expect_violation(scenario, "have one live replica", "a-repair-of-one-piece-at-a-time-is-slow");
 }
 
 // Each death strikes the writer, which has had the output for longest, soon after it got that role.
@@ -212,8 +272,9 @@ TEST(Sliding, MachinesTakeWholeChunks) {
   EXPECT_LE(readers.chunks.size(), 88);
 }
 
-Scenario on_small_machines(std::uint32_t machines, std::int64_t windows) {
-  Scenario scenario = long_record(machines, windows, 3s);
+Scenario on_small_machines(std::uint32_t machines, std::int64_t windows,
+                           Duration window_time = 3s) {
+  Scenario scenario = long_record(machines, windows, window_time);
   scenario.hardware.costs = Costs::of_small_machines();
   scenario.hardware.peers = 32;
   return scenario;
@@ -225,6 +286,43 @@ TEST(Scale, SlidingOn256Machines) {
 
 TEST(Scale, SlidingOn997MachinesDoesNotTakeTwoTurns) {
   EXPECT_LT(Story(on_small_machines(997, 1024)).took(), 5500ms);
+}
+
+// As on our virtual machines, the logarithm of a window's time has a deviation of 0.24. Half of its
+// variance lasts, and the rest changes every 2 s.
+void make_uneven(World& world) {
+  const auto noise = [&] {
+    double sum = 0;
+    for (int i = 0; i < 12; ++i) sum += Seconds(world.random.between(0s, 1s)).count() - 0.5;
+    return 0.2 * sum;
+  };
+  for (Machine& machine : world.machines) {
+    const double lasting = noise();
+    for (Duration at = 0s; at < 16s; at += 2s)
+      world.timeline.after(at,
+                           [&machine, pace = std::exp(lasting + noise())] { machine.pace = pace; });
+  }
+}
+
+// Machine 2 needs 4 s for its first window, so a second one in its queue would be done after 8.
+TEST(Sliding, AShortJobQueuesNothingBehindALongWindow) {
+  Story story(long_record(8, 40, 1s), [](World& world) { world.machines[2].pace = 4; });
+  EXPECT_LT(story.accepted_at.at(20), 5s);
+}
+
+TEST(Sliding, AStandbyBeginsALostWindowAtOnce) {
+  Scenario scenario = long_record(64, 300, 4s);
+  scenario.faults = {{.kind = "fail-silent", .wait = 300ms, .machine = 7}};
+  EXPECT_LT(Story(scenario).accepted_at.at(50), 6500ms);
+}
+
+TEST(Scale, SlidingOnUnevenMachinesKeepsAWriterBusy) {
+  Scenario scenario = on_small_machines(256, 1024, 1500ms);
+  scenario.faults = {{.kind = "fail-silent", .wait = 4500ms, .machine = 7}};
+  Story story(scenario, make_uneven);
+  EXPECT_LT(story.took(), 9s);
+  for (std::size_t window = 250; window < story.accepted_at.size(); ++window)
+    ASSERT_LT(story.accepted_at[window], 4500ms + window * 8ms) << window;
 }
 
 TEST(Scale, TheDealerOf1000MachinesKeepsUpAndCanDie) {
