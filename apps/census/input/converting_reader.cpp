@@ -35,13 +35,15 @@ ConvertingReader::ConvertingReader(const ModelGrid& model, const ReaderBox& box)
 }
 
 bool ConvertingReader::make_row(std::int64_t level, std::int64_t row, float* u, float* v) {
-  if (level != level_) select(level);
+  if (level != level_ || selected_ != reach_) select(level, reach_);
   convert_next({row, reach_.first_column, 1, reach_.columns}, u, v);
   return true;
 }
 
 Components<Plane> ConvertingReader::read(std::int64_t level, const Rect& rect) {
-  if (level != level_) select(level);
+  // A strip for a neighbor needs only the chunks at one side of the block.
+  if (level != level_ || selected_.intersect(rect) != rect)
+    select(level, {reach_.first_row, rect.first_column, reach_.rows, rect.columns});
   const std::int64_t stride = round_up(rect.columns, lanes);
   for (std::vector<float>& values : canvas_)
     values.resize(std::max<std::size_t>(values.size(), rect.rows * stride));
@@ -83,15 +85,16 @@ std::vector<float> ConvertingReader::heights_out_of_reach(const Rect& row) const
   return heights;
 }
 
-void ConvertingReader::select(std::int64_t level) {
+void ConvertingReader::select(std::int64_t level, const Rect& rect) {
   level_ = level;
+  selected_ = rect;
   next_ = {};
-  const bw::Box slice = slice_of(reach_, snapshot_, level);
+  const bw::Box slice = slice_of(rect, snapshot_, level);
   for (std::size_t c = 0; c < fields_.size(); ++c)
     fields_[c].select(model_.cells_read(c, slice), watch_.range_of(c, level));
   if (!mask_rows_ || !model_.mask) return;
   mask_rows_->select(
-      slice_of(model_.has_heights() ? reach_.widened(1) : reach_, 0, level_of(*model_.mask)));
+      slice_of(model_.has_heights() ? rect.widened(1) : rect, 0, level_of(*model_.mask)));
 }
 
 void ConvertingReader::convert_next(const Rect& row, float* u, float* v) {

@@ -36,7 +36,7 @@ class ConvertingReader : public Reader {
   std::vector<float> heights_out_of_reach(const Rect& row) const;
 
  private:
-  void select(std::int64_t level);
+  void select(std::int64_t level, const Rect& rect);
   std::int64_t level_of(const bw::Variable& mask) const {
     return mask.shape()[depth_axis] > 1 ? level_ : 0;
   }
@@ -48,6 +48,7 @@ class ConvertingReader : public Reader {
   std::optional<Metrics> metrics_;
   LostLandWatch watch_;
   std::int64_t level_ = -1;
+  Rect selected_;
   Rect next_;  // what would follow the last row
   std::vector<ModelRows> fields_;
   // For each field, how far north of a row of cells lies the last stored row that it needs.
