@@ -2,9 +2,11 @@
 
 #include <xxhash.h>
 
+#include <algorithm>
 #include <array>
 #include <blockwork/detail/worker_context.hpp>
 #include <cstring>
+#include <tuple>
 
 #include "io/cache/shared_monitor.hpp"
 
@@ -13,15 +15,19 @@ namespace {
 
 using Key = std::array<std::uint64_t, 2>;
 
-// Each key has one slot, which it takes from any other that is not being made. Values lie in a
-// ring.
+// Each key may be in one of a few slots, and takes the one with the oldest value. With only one,
+// some of the hundreds of files that are read ahead would displace each other, and be inspected
+// again. Values lie in a ring.
 class Memo {
  public:
   Bytes get(const Key& key, const std::function<Bytes()>& make) {
-    const std::size_t number = XXH3_64bits(key.data(), sizeof key) % slots_.size();
+    const std::size_t number = XXH3_64bits(key.data(), sizeof key) % (slots_.size() / ways);
     const EventCount::Topics topic = 1U << (number % 32);
-    Slot& slot = slots_[number];
     std::unique_lock lock(monitor_);
+    Slot& slot = *std::ranges::min_element(
+        std::span(slots_).subspan(number * ways, ways), {}, [&](const Slot& one) {
+          return std::tuple(one.key != key, one.is_being_made, one.bytes > 0, one.position);
+        });
     bool has_waited = false;
     for (; slot.is_being_made && slot.key == key; has_waited = true) {
       const std::uint64_t changes = monitor_.changes().count();
@@ -50,6 +56,8 @@ class Memo {
   }
 
  private:
+  static constexpr std::size_t ways = 8;
+
   struct Slot {
     Key key;
     std::uint64_t position;  // among all the bytes that were ever written
