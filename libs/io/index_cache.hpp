@@ -37,6 +37,11 @@ class IndexCache {
     return entry != nullptr && (*entry)->is_read ? (*entry)->page : nullptr;
   }
 
+  void forget(std::uint64_t array, std::uint64_t place) {
+    const std::lock_guard lock(mutex_);
+    entries_.erase({array, place});
+  }
+
  private:
   struct Entry {
     std::mutex mutex;

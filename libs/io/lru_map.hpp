@@ -25,6 +25,10 @@ class LruMap {
     return newest_first_.front().second;
   }
 
+  void erase(const Key& key) {
+    if (const auto node = positions_.extract(key)) newest_first_.erase(node.mapped());
+  }
+
   // Drops the least recently used entries, until at most `size` are left.
   void trim(std::size_t size) {
     for (; positions_.size() > size; newest_first_.pop_back()) {

@@ -69,6 +69,7 @@ class StoredArray {
   // The object that holds a chunk, as a number, and how many chunks one holds at most.
   std::int64_t object_of(std::int64_t chunk) const;
   std::int64_t chunks_in_an_object() const;
+  const Stretch* stretch() const { return stretch_; }  // if its chunks are in presumed files
   // Whether locate() may need a request.
   bool asks_store_to_locate() const;
   // False for a Zarr array, whose chunks are files.

@@ -138,6 +138,17 @@ bool Stretch::varies_in_time(std::size_t variable) const {
   return has_axis(variables[variable], records_.dimension);
 }
 
+double Stretch::decoded_bytes_of_a_file() const {
+  double total = 0;
+  for (std::size_t i = 0; const VariableInfo& variable : model_->variables) {
+    const Storage& own = model_->storage[i++];
+    double bytes = own.unreadable.empty() ? static_cast<double>(own.encoding.cell_bytes()) : 1;
+    for (const std::int64_t length : variable.shape) bytes *= static_cast<double>(length);
+    total += bytes;
+  }
+  return total;
+}
+
 void Stretch::rely_on(std::size_t variable) const {
   if (varies_in_time(variable) || storage[variable].digest != 0 || digests_.contains(variable))
     return;
@@ -202,6 +213,27 @@ std::string Stretch::difference(const std::shared_ptr<const FileIndex>& index,
       return fmt::format("another '{}'", variables[variable].name);
   }
   return "";
+}
+
+std::list<RemoteFile::Whole> files_to_fetch_whole(std::span<const Chunk> chunks) {
+  constexpr std::int64_t max_file_bytes = 4 << 20;
+  constexpr double min_wanted_share = 0.96;
+  std::map<std::pair<const Stretch*, std::int64_t>, std::int64_t> wanted_bytes;
+  for (const Chunk& chunk : chunks) {
+    const StoredArray& array = *chunk.array;
+    if (array.stretch() == nullptr || !array.is_remote() || chunk.range_bytes > 0) continue;
+    wanted_bytes[{array.stretch(), array.object_of(chunk.index)}] +=
+        array.chunk_box(chunk.index).cells() * array.encoding().cell_bytes();
+  }
+  std::list<RemoteFile::Whole> wholes;
+  for (const auto& [place, bytes] : wanted_bytes) {
+    const ListedFile& file = place.first->files()[place.second];
+    if (file.stamp.bytes <= max_file_bytes &&
+        static_cast<double>(bytes) >= min_wanted_share * place.first->decoded_bytes_of_a_file()) {
+      wholes.emplace_back(RemoteFile(file.path, {file.stamp, file.etag}));
+    }
+  }
+  return wholes;
 }
 
 }  // namespace bw::io

@@ -3,10 +3,12 @@
 // Files that have been listed, but not inspected. See journal/inspecting-late.md.
 
 #include <blockwork/io/dataset.hpp>
+#include <list>
 #include <set>
 
 #include "io/file_index.hpp"
 #include "io/remote/patterns.hpp"
+#include "io/remote/remote_file.hpp"
 #include "io/stored_array.hpp"
 
 namespace bw::io {
@@ -46,6 +48,7 @@ class Stretch : public FileIndex {
 
   const std::vector<ListedFile>& files() const { return files_; }
   std::int64_t records_in_a_file() const { return std::ssize(records_.times); }
+  double decoded_bytes_of_a_file() const;  // of all its variables
   bool varies_in_time(std::size_t variable) const;
 
   // Whoever reads a variable without a time axis gets the model's. Once this has been called, which
@@ -68,5 +71,9 @@ class Stretch : public FileIndex {
   mutable std::uint64_t id_;  // of these files, and of what they are compared in
   mutable std::map<std::size_t, std::uint64_t> digests_;  // of the variables that are relied on
 };
+
+// The small presumed files in a store of which these chunks are nearly all. Each of them then needs
+// one request, and not one for its header and another for its cells.
+std::list<RemoteFile::Whole> files_to_fetch_whole(std::span<const Chunk> chunks);
 
 }  // namespace bw::io

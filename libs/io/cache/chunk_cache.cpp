@@ -14,6 +14,7 @@
 #include "base/threads.hpp"
 #include "io/file_index.hpp"
 #include "io/machine_memo.hpp"
+#include "io/stretch.hpp"
 
 namespace bw::io {
 namespace {
@@ -104,6 +105,7 @@ struct ChunkCache::Shared {
   std::atomic<std::int64_t> decoded_bytes = 2 << 20;
   std::int64_t first_bytes = 0;  // that were decoded
   std::int64_t repeated_bytes = 0;
+  std::size_t copied_bytes = 0;  // see room_for_a_copy()
   bool has_warned = false;
 };
 
@@ -371,17 +373,35 @@ Cells ChunkCache::take(Lock& lock, Entry& entry, ByteRange range) {
 
 // Null if the disk has failed. The chunk is then absent once nobody else is reading it.
 Cells ChunkCache::read_spilled(Lock& lock, Entry& entry, ByteRange range) {
-  const auto bytes = std::make_shared<Bytes>(range.bytes);
   shared_.table.pin(entry);
-  lock.unlock();
+  const std::shared_ptr<std::byte> bytes = room_for_a_copy(lock, range.bytes);
   const bool is_intact =
-      spilled_.read(entry.place_on_disk(), range.offset, {bytes->data(), bytes->size()});
+      spilled_.read(entry.place_on_disk(), range.offset, Buffer(bytes.get(), range.bytes));
   lock.lock();
   if (!is_intact) shared_.table.lose_spilled(entry);
   shared_.table.unpin(entry);
-  if (is_intact) return {bytes, bytes->data()};
-  shared_.monitor.announce_change(EventCount::all_topics);
-  return nullptr;
+  if (!is_intact) shared_.monitor.announce_change(EventCount::all_topics);
+  lock.unlock();
+  return is_intact ? bytes : nullptr;
+}
+
+// Releases the lock. Chunks are spilled when memory is short, and then the heap gives back its free
+// pages all the time. A copy on the heap would have to fault in new ones.
+std::shared_ptr<std::byte> ChunkCache::room_for_a_copy(Lock& lock, std::size_t bytes) {
+  const bool may_borrow = shared_.copied_bytes + bytes <= budget_bytes() / 8;
+  const Buffer room = may_borrow ? shared_.table.allocate(bytes, Priority::reserve) : Buffer();
+  shared_.copied_bytes += room.size();
+  lock.unlock();
+  if (room.empty()) {
+    const auto own = std::make_shared<Bytes>(bytes);
+    return {own, own->data()};
+  }
+  return {room.data(), [this, room](const std::byte*) {
+            if (is_abandoned_) return;
+            const Lock again(shared_.monitor);
+            shared_.copied_bytes -= room.size();
+            shared_.table.free(room);
+          }};
 }
 
 // Gives up a claim. Needs the lock.
@@ -436,6 +456,7 @@ std::vector<Chunk> ChunkCache::read_claimed(std::span<const Chunk> chunks,
                                             Priority priority) noexcept {
   const Admission admission = admit(chunks, priority);
   if (admission == Admission::deferred) return {chunks.begin(), chunks.end()};
+  const std::list wholes = files_to_fetch_whole(chunks);
   enum class Next : std::uint8_t { nothing, defer, read };
   std::vector<Read> all(chunks.size());
   std::vector<Next> next(chunks.size());

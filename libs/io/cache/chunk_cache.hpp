@@ -105,6 +105,7 @@ class ChunkCache {
 
   Cells take(Lock& lock, Entry& entry, ByteRange range);
   Cells read_spilled(Lock& lock, Entry& entry, ByteRange range);
+  std::shared_ptr<std::byte> room_for_a_copy(Lock& lock, std::size_t bytes);
   Buffer allocate(Lock& lock, std::size_t bytes, Priority priority);
   bool fill(Lock& lock, Entry& entry, const Chunk& chunk, Priority priority = Priority::now);
   void count_decoding(Entry& entry, const Chunk& chunk);

@@ -122,7 +122,8 @@ class ChunkTable {
   void set_state(Entry& entry, State state);
   // Empty if there is no room. May evict any chunk that is neither pinned nor claimed.
   Buffer allocate(std::size_t bytes, Priority priority);
-  std::size_t max_bytes(Priority priority) const;  // of all buffers together
+  void free(Buffer buffer) { arena_.free(buffer); }  // which is no entry's
+  std::size_t max_bytes(Priority priority) const;    // of all buffers together
 
   // A wanted chunk that had better be spilled, to make room, than be decoded again; or null. It is
   // pinned and has a place on the disk, and the caller must write it there and then end_spill().

@@ -6,8 +6,10 @@
 #include <blockwork/detail/worker_context.hpp>
 #include <blockwork/errors.hpp>
 #include <cstring>
+#include <set>
 
 #include "io/index_cache.hpp"
+#include "objects/shared.hpp"
 #include "objects/signed_urls.hpp"
 
 namespace bw::io {
@@ -21,6 +23,14 @@ constexpr std::int64_t max_whole_object_bytes = 64 << 10;
 IndexCache<std::string>& pages() {
   static auto& cache = *new IndexCache<std::string>(128);
   return cache;
+}
+
+struct WholeObjects {
+  std::multiset<std::uint64_t> ids;
+};
+
+bool is_wanted_whole(std::uint64_t id) {
+  return objects::Shared<WholeObjects>::with([&](auto& all) { return all.ids.contains(id); });
 }
 
 std::int64_t bytes_in(InputFile::Buffers buffers) {
@@ -51,6 +61,15 @@ std::shared_ptr<const RemoteFile> RemoteFile::open_if_present(const std::string&
   return file;
 }
 
+RemoteFile::Whole::Whole(const RemoteFile& file) : id_(file.id()) {
+  objects::Shared<WholeObjects>::with([&](auto& all) { all.ids.insert(id_); });
+}
+
+RemoteFile::Whole::~Whole() {
+  objects::Shared<WholeObjects>::with([&](auto& all) { all.ids.erase(all.ids.find(id_)); });
+  pages().forget(id_, 0);
+}
+
 std::uint64_t RemoteFile::id() const {
   const std::string name = path() + version().signature;
   return XXH3_64bits_withSeed(name.data(), name.size(), stamp().modified_ns);
@@ -70,6 +89,7 @@ RemoteFile::Page RemoteFile::page_at(std::int64_t offset) const {
   const std::int64_t share =
       size() <= max_whole_object_bytes ? max_whole_object_bytes : size() / 128;
   const auto first = pages().find(id(), 0);
+  if (!first && is_wanted_whole(id())) return {0, size()};
   const std::int64_t first_bytes =
       first ? std::ssize(*first) : std::clamp(share, min_page_bytes, max_first_page_bytes);
   const std::int64_t step = std::clamp(share, min_page_bytes, max_page_bytes);

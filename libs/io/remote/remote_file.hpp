@@ -15,6 +15,18 @@ class RemoteFile final : public InputFile {
   RemoteFile(std::string url, FileVersion version)
       : InputFile(std::move(url), std::move(version)) {}
 
+  // While this lives, the object's first page is all of it, unless that page is known already. So
+  // whichever thread reads its header fetches the cells too.
+  class Whole {
+   public:
+    explicit Whole(const RemoteFile& file);
+    Whole(const Whole&) = delete;
+    ~Whole();
+
+   private:
+    std::uint64_t id_;
+  };
+
   bool is_on_shared_file_system() const override { return true; }
 
   // For InputFile::read_all. Makes one request for each step, many at once.
