@@ -148,7 +148,9 @@ class Family {
 
   static bool follows(const Known& later, const Known& earlier, std::size_t distance, double step,
                       bool epochs_may_vary) {
-    if (!earlier.records || !later.records || earlier.kind != later.kind) return false;
+    if (!earlier.records || !later.records || earlier.kind != later.kind ||
+        !have_same_chunks(*earlier.index, *later.index))
+      return false;
     const Records& model = *earlier.records;
     const bool is_single = earlier.index->variables[model.coordinate].type == DataType::float32;
     const auto can_be_stored = [&](double time) {

@@ -8,6 +8,7 @@
 #include <blockwork/detail/worker_context.hpp>
 
 #include "base/arithmetic.hpp"
+#include "base/threads.hpp"
 #include "io/file_index.hpp"
 #include "io/formats/hdf5_index.hpp"
 #include "io/formats/hdf5_new_indexes.hpp"
@@ -227,6 +228,7 @@ ChunkLocation StoredArray::locate_stored(const Coords& position) const {
 
 ChunkLocation StoredArray::locate(std::int64_t chunk) const {
   if (supplier_ != nullptr) throw std::logic_error("a supplied variable has no stored chunks");
+  if (array_with_other_chunks(chunk)) return {};
   const Coords first = chunk_box(chunk).lower;
   const Coords& stored_shape = storage_.chunk_shape;
   Coords position = first;
@@ -283,6 +285,10 @@ std::shared_ptr<const InputFile> StoredArray::load(std::int64_t chunk,
     std::memcpy(out.data(), memory->cells.data(), memory->cells.size());
     return nullptr;
   }
+  if (const auto other = array_with_other_chunks(chunk)) {
+    assemble(*other, chunk, out);
+    return nullptr;
+  }
   thread_local Scratch scratch;
   const ChunkLocation location = locate(chunk);
   const std::span stored =
@@ -291,6 +297,42 @@ std::shared_ptr<const InputFile> StoredArray::load(std::int64_t chunk,
   decode(chunk, stored, location.skipped_codecs, out);
   scratch.finish();
   return location.file;
+}
+
+// That of the chunk's file in a Stretch, if it is not stored as the others are.
+std::shared_ptr<const StoredArray> StoredArray::array_with_other_chunks(std::int64_t chunk) const {
+  if (stretch_ == nullptr) return nullptr;
+  std::shared_ptr<const StoredArray> own = stretch_->array(object_of(chunk), variable_);
+  return have_same_chunks(own->storage_, storage_) ? nullptr : own;
+}
+
+void StoredArray::assemble(const StoredArray& other, std::int64_t chunk,
+                           std::span<std::byte> out) const {
+  constexpr std::int64_t max_bytes_at_once = 8 << 20;
+  constexpr std::int64_t max_requests = 16;
+  Box box = chunk_box(chunk);
+  box.lower[0] %= other.shape_[0];
+  box.upper[0] = (box.upper[0] - 1) % other.shape_[0] + 1;
+  const auto offset_of = [](const Coords& cell, const Box& within, const Coords& strides) {
+    std::int64_t offset = 0;
+    for (int axis = 0; axis < cell.size(); ++axis)
+      offset += (cell[axis] - within.lower[axis]) * strides[axis];
+    return offset;
+  };
+  const std::vector<std::int64_t> sources = other.chunks_in(box);
+  const std::int64_t threads =
+      is_remote() ? std::min(max_bytes_at_once / other.decoded_bytes(), max_requests) : 1;
+  in_parallel(sources.size(), threads, [&](std::size_t i) {
+    const Bytes cells(other.decoded_bytes());
+    other.load(sources[i], {cells.data(), cells.size()});
+    const Box from = other.chunk_box(sources[i]);
+    const Box common = from.intersect(box);
+    const std::int64_t row_bytes = common.shape()[shape_.size() - 1] * encoding_.cell_bytes();
+    for_each_row(common, [&](const Coords& cell) {
+      std::memcpy(out.data() + offset_of(cell, box, strides_),
+                  cells.data() + offset_of(cell, from, other.strides_), row_bytes);
+    });
+  });
 }
 
 ChunkLocation StoredArray::locate_cells(std::int64_t chunk) const {

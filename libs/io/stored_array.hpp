@@ -18,7 +18,7 @@ struct Supplier;
 
 // Where the stored bytes of a chunk are.
 struct ChunkLocation {
-  std::shared_ptr<const InputFile> file;  // null if the chunk was never written
+  std::shared_ptr<const InputFile> file;  // null if the chunk is not stored as such
   std::int64_t offset = 0;
   std::int64_t bytes = 0;
   std::uint32_t skipped_codecs = 0;  // HDF5 may leave out a filter for one chunk: a bit for each
@@ -92,7 +92,8 @@ class StoredArray {
 
   // The three steps of load(), for callers that run them on different threads or machines. The
   // first may read a page of the file's chunk index, which it then remembers. None of them is for
-  // an array that is in memory.
+  // an array that is in memory. A chunk without a location must be loaded: it was never written, or
+  // its file is one of a Stretch that has other chunks than the rest.
   ChunkLocation locate(std::int64_t chunk) const;
   static void read(const ChunkLocation& location, std::span<std::byte> stored);
   // `stored` is empty for a chunk that was never written, which decodes to the fill value.
@@ -101,6 +102,8 @@ class StoredArray {
 
  private:
   Coords object_shape() const;
+  std::shared_ptr<const StoredArray> array_with_other_chunks(std::int64_t chunk) const;
+  void assemble(const StoredArray& other, std::int64_t chunk, std::span<std::byte> out) const;
   ChunkLocation locate_stored(const Coords& position) const;
   void fill_beyond_extent(std::int64_t chunk, std::span<std::byte> out) const;
   [[noreturn]] void damaged(const InputFile& file, std::int64_t chunk,

@@ -4,6 +4,7 @@
 #include <xxhash.h>
 
 #include <blockwork/detail/second_plan.hpp>
+#include <numeric>
 
 #include "io/coordinates.hpp"
 #include "io/index_cache.hpp"
@@ -87,10 +88,22 @@ std::uint64_t kind_of(const FileIndex& file, const std::string& dimension) {
     kind = digest_of(to_bytes(kind, info.name, info.dimensions, info.shape, info.type,
                               lasting_attributes(info, values == 0), values, storage.unreadable,
                               storage.encoding.missing, storage.encoding.swapped, storage.fill,
-                              storage.extent, storage.chunk_shape, storage.codecs,
-                              std::holds_alternative<InMemory>(storage.chunks)));
+                              storage.extent, std::holds_alternative<InMemory>(storage.chunks)));
   }
   return kind;
+}
+
+bool have_same_chunks(const Storage& one, const Storage& other) {
+  return one.chunk_shape == other.chunk_shape &&
+         std::ranges::equal(one.codecs, other.codecs, [](const Codec& a, const Codec& b) {
+           return a.kind == b.kind && a.parameters == b.parameters;
+         });
+}
+
+bool have_same_chunks(const FileIndex& one, const FileIndex& other) {
+  return std::ranges::equal(one.storage, other.storage, [](const Storage& a, const Storage& b) {
+    return have_same_chunks(a, b);
+  });
 }
 
 Stretch::Stretch(std::shared_ptr<const FileIndex> model, Records records, Pace pace,
@@ -181,11 +194,38 @@ const Encoding& Stretch::encoding(std::size_t file, std::size_t variable) const 
   });
 }
 
+FileIndex Stretch::read_header(std::size_t file) const {
+  const ListedFile& listed = files_[file];
+  return inspect_listed(*InputFile::open_cached(listed.path, {listed.stamp, listed.etag}, opening));
+}
+
+// Each chunk of such a file is read again for each of the model's that meets it. If that is too
+// often, or the next file is like it, starting again probably costs less. Every machine must come
+// to the same answer, so it depends on nothing but the files.
+bool Stretch::can_bear_other_chunks(const std::shared_ptr<const FileIndex>& index,
+                                    std::size_t file) const {
+  constexpr double max_reads_of_a_chunk = 64;
+  for (std::size_t i = 0; i < variables.size(); ++i) {
+    if (!varies_in_time(i) || !storage[i].unreadable.empty()) continue;
+    const StoredArray usual(model_, i);
+    const StoredArray own(index, i);
+    double reads = 1;
+    for (int axis = 0; axis < own.shape().size(); ++axis) {
+      const std::int64_t length = own.chunk_shape()[axis];
+      const std::int64_t step = usual.chunk_shape()[axis];
+      const auto met =
+          static_cast<double>(length + step - std::gcd(length, step)) / static_cast<double>(step);
+      reads *= std::min(met, static_cast<double>(usual.chunk_counts()[axis]));
+    }
+    if (reads > max_reads_of_a_chunk) return false;
+  }
+  return file + 1 == files_.size() || have_same_chunks(read_header(file + 1), *model_);
+}
+
 // Gives only as much of the index as reading needs.
 Bytes Stretch::inspect(std::size_t file) const {
   const ListedFile& listed = files_[file];
-  const auto index = std::make_shared<FileIndex>(
-      inspect_listed(*InputFile::open_cached(listed.path, {listed.stamp, listed.etag}, opening)));
+  const auto index = std::make_shared<FileIndex>(read_header(file));
   index->opening = opening;
   if (outside_ == OutsideValidRange::kept) forget_valid_ranges(*index);
   if (const std::string what = difference(index, file); !what.empty()) {
@@ -202,7 +242,9 @@ Bytes Stretch::inspect(std::size_t file) const {
 std::string Stretch::difference(const std::shared_ptr<const FileIndex>& index,
                                 std::size_t file) const {
   if (kind_of(*index, records_.dimension) != kind_of(*model_, records_.dimension))
-    return "other variables, coordinates or chunks";
+    return "other variables or coordinates";
+  if (!have_same_chunks(*index, *model_) && !can_bear_other_chunks(index, file))
+    return "other chunks";
   const std::optional<Records> own = Records::of(DataFile(index));
   if (!own || !own->follow(records_, static_cast<double>(file + 1) * pace_.step) ||
       (own->units.units != records_.units.units && !pace_.epochs_may_vary)) {

@@ -29,11 +29,14 @@ struct Records {
 // A digest of all that the rules for joining files and for grids look at, but for the times and the
 // packing. Those rules say the same of any two files of one kind.
 std::uint64_t kind_of(const FileIndex& file, const std::string& dimension);
+bool have_same_chunks(const Storage& one, const Storage& other);      // and codecs
+bool have_same_chunks(const FileIndex& one, const FileIndex& other);  // of files of one kind
 
 // Consecutive files that are presumed to be of the same kind as the one before them, their model,
 // and to go on from its times at a steady pace. They are presented as one long file, which has the
 // path and the coordinates of the model. Each is inspected when one of its chunks is first looked
-// for. If it is not as presumed, that throws BadInput, as detail/second_plan.hpp describes.
+// for. If it is not as presumed, that throws BadInput, as detail/second_plan.hpp describes. A
+// single file may have other chunks, from which those of the model are then put together.
 class Stretch : public FileIndex {
  public:
   struct Pace {
@@ -60,7 +63,9 @@ class Stretch : public FileIndex {
   const Encoding& encoding(std::size_t file, std::size_t variable) const;
 
  private:
+  FileIndex read_header(std::size_t file) const;
   Bytes inspect(std::size_t file) const;
+  bool can_bear_other_chunks(const std::shared_ptr<const FileIndex>& index, std::size_t file) const;
   std::string difference(const std::shared_ptr<const FileIndex>& index, std::size_t file) const;
 
   std::shared_ptr<const FileIndex> model_;
