@@ -219,15 +219,17 @@ def census_of_deep_chunks(jobs):
     return path, options, census(jobs, path, options, name="expected.csv", layout="--processes 1")
 
 
-@pytest.mark.parametrize("layout", ["--processes 4", "--machines 2 --processes 2"])
-def test_chunks_that_outlast_a_window_go_through_the_disk_and_are_inflated_once(jobs, layout):
+@pytest.mark.parametrize("machines", [1, 2])
+def test_chunks_that_outlast_a_window_go_through_the_disk_and_are_inflated_once(jobs, machines):
+    """That is once on each machine, since an idle one may be dealt some of the windows of another's chunks."""
+    layout = f"--machines {machines} --processes {4 // machines}"
     path, options, expected = census_of_deep_chunks(jobs)
     catalog = jobs.folder / "catalog.csv"
     job = jobs.start("census", path, options, layout, "--read-cache 2 --failure-timeout 60 -o", catalog)
     counts = job.outcome()["input"]
     assert catalog.read_bytes() == expected.read_bytes()
     assert counts["bytes_spilled"] > 0
-    assert counts["chunks_inflated"] <= 2 * count_chunks(DEEP_SHAPE, DEEP) + counts["fetches_abandoned"]
+    assert counts["chunks_inflated"] <= machines * 2 * count_chunks(DEEP_SHAPE, DEEP)
 
 
 @pytest.mark.parametrize("fault", ["--kill m0@9", "--freeze m1@14", "--kill m2@20"])
