@@ -25,7 +25,8 @@ def write(path, times, names="uv", scale=None, since="days since 2000-01-01", we
             file.createDimension(axis, None if axis == "time" else len(values))
             file.createVariable(axis, "f8", axis)[:] = values
             file[axis].units = unit
-        file.createVariable("wet", "i1", ("y", "x"))[:] = COLUMNS > dry
+        if dry is not None:
+            file.createVariable("wet", "i1", ("y", "x"))[:] = COLUMNS > dry
         days = netCDF4.date2num(netCDF4.num2date(times, since), "days since 2000-01-01") if len(times) else []
         x, y = np.broadcast_arrays(COLUMNS - 10 - np.floor(days)[:, None, None] % 3, ROWS - 7)
         for name in names:
@@ -116,6 +117,25 @@ def test_a_sound_file_that_is_not_as_presumed_costs_only_time(tmp_path, case):
     assert resumed.returncode == 0 and (tmp_path / "c.csv").read_text() == expected, resumed.stderr
 
 
+DEFLATED = dict(zlib=True, chunksizes=(1, 8, 8))
+
+
+@pytest.mark.parametrize("usual, odd, is_remote", [
+    (DEFLATED, dict(chunksizes=(3, 7, 24)), False), (DEFLATED, dict(chunksizes=(1, 4, 5), shuffle=False), True),
+    (DEFLATED, dict(zlib=False), False), (dict(chunksizes=(2, 15, 24)), DEFLATED, False),
+    (dict(chunksizes=(2, 15, 24)), DEFLATED, True)])
+def test_one_file_with_other_chunks_is_read_as_it_comes(tmp_path, s3, usual, odd, is_remote):
+    (tmp_path / "days").mkdir()
+    record(tmp_path / "days", odd, lambda day: dict(usual, form="NETCDF4", times=[2 * day, 2 * day + 1]))
+    folder = s3.upload(tmp_path / "days") if is_remote else "days"
+    check(tmp_path, range(2 * len(DAYS)), f"{folder}/day_*.nc")
+
+
+def test_several_such_files_in_a_row_need_the_second_plan(tmp_path):
+    record(tmp_path, each=lambda day: dict(form="NETCDF4", chunksizes=(1, 5 if day - LATE in (0, 1) else 8, 8)))
+    assert "day_085.nc: has other chunks" in check(tmp_path, DAYS, "day_*.nc", again=True).stderr
+
+
 def test_the_second_plan_may_have_other_blocks(tmp_path):
     times = surprising_record(tmp_path, "longer")
     check(tmp_path, times, "day_*.nc --machines 2 --blocks 160,1,1,1 --window 161 --commit every", again=True)
@@ -181,6 +201,18 @@ def test_variables_that_are_read_together_keep_their_own_cells(tmp_path, s3):
     record(tmp_path / "days")
     s3.upload(tmp_path / "days")
     check(tmp_path, DAYS, "s3://bucket/days/day_*.nc")
+
+
+def test_a_small_file_comes_in_one_request(tmp_path, s3, monkeypatch):
+    """Each has 200 KB, which is more than comes with a header."""
+    for name, indexes in zip(["ROWS", "COLUMNS"], np.mgrid[0:160, 0:160]):
+        monkeypatch.setitem(globals(), name, indexes)
+    (tmp_path / "days").mkdir()
+    record(tmp_path / "days", each=lambda day: dict(dry=None))
+    s3.upload(tmp_path / "days")
+    s3.faults()
+    check(tmp_path, DAYS, "s3://bucket/days/day_*.nc")
+    assert s3.counts()["GET"] < 2 * len(DAYS)
 
 
 @pytest.mark.parametrize("word, says", [("no_*.nc", "No such file"), ("@absent", "as a list of names"),

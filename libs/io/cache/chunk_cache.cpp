@@ -506,6 +506,7 @@ std::vector<Chunk> ChunkCache::read_claimed(std::span<const Chunk> chunks,
 // chunks join the backlog, unless the cache is too small for one. They join it or wait all
 // together, since a part of them would make a short range. See journal/backlog.md.
 ChunkCache::Admission ChunkCache::admit(std::span<const Chunk> chunks, Priority priority) {
+  if (chunks.empty()) return Admission::with_cells;
   const auto likely_bytes = [share = stored_share()](const Chunk& chunk) {
     return static_cast<std::size_t>(share * static_cast<double>(chunk.decoded_bytes()));
   };
@@ -520,6 +521,9 @@ ChunkCache::Admission ChunkCache::admit(std::span<const Chunk> chunks, Priority 
     }
   }
   const Lock lock(shared_.monitor);
+  Entry& first = *table.find(key_of(chunks[0]));
+  first.is_compressed = true;
+  if (table.may_wait_on_disk(first)) priority = std::max(priority, Priority::ahead);
   const bool has_room = table.make_room_in_backlog(bytes, priority);
   if (!has_room && priority >= Priority::now) return Admission::with_cells;
   for (const Chunk& chunk : chunks) {

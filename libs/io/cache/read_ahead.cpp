@@ -52,14 +52,6 @@ bool is_in_small_files(const StoredArray& array) {
   return array.file().is_stretch && array.chunks_in_an_object() * array.decoded_bytes() < run_bytes;
 }
 
-// The variables of a small file in a store lie side by side, so one request may bring them all. The
-// run ends where its first variable comes again, as longer ones open many times the connections.
-bool may_join(std::span<const Chunk> run, const Chunk& next) {
-  if (next.array == run.back().array) return true;
-  return next.array->is_remote() && is_in_small_files(*next.array) &&
-         &next.array->file() == &run.back().array->file() && next.array != run.front().array;
-}
-
 }  // namespace
 
 ReadAhead::~ReadAhead() {
@@ -111,6 +103,10 @@ void ReadAhead::add(std::vector<Chunk> chunks, Need need) {
   const std::lock_guard lock(mutex_);
   if (chunks[0].array->is_remote() && !std::exchange(has_read_remote_, true))
     max_threads_ *= remote_threads_factor;
+  for (const Chunk& chunk : chunks) {
+    if (chunk.array->is_remote() && is_in_small_files(*chunk.array))
+      in_small_files_[&chunk.array->file()][chunk.array->id()] = chunk.array;
+  }
   if (chunks[0].array->is_remote() && need != Need::now && to_read_.empty() &&
       (need == Need::later || distant_.empty()))
     gathered_at_ = Clock::now() + time_to_gather;
@@ -240,13 +236,46 @@ std::vector<Chunk> ReadAhead::claim_run(std::deque<Chunk>& line) {
     const bool is_full =
         is_remote ? bytes > remote_run_bytes / 2 : bytes + bytes_of(next) > run_bytes;
     if (is_remote && is_awaited && awaited_ == 0) break;
-    if (!run.empty() && (!may_join(run, next) || is_full)) break;
+    if (!run.empty() && (next.array != run.back().array || is_full)) break;
+    if (run.empty() && is_remote && is_in_small_files(*next.array)) return claim_small_files(line);
     awaited_ -= awaited_ > 0 ? 1 : 0;
     if (!cache_.claim_for_reading(next)) continue;
     const std::size_t before = run.size();
     run.push_back(next);
     if (is_remote && next.range_bytes == 0) claim_neighbors(next, run);
     bytes += bytes_of(next) * static_cast<std::int64_t>(run.size() - before);
+  }
+  return run;
+}
+
+// The variables of a small file in a store lie side by side, so one request may bring all of them
+// that are queued. The files of a run are in this process's memory until the last has arrived.
+std::vector<Chunk> ReadAhead::claim_small_files(std::deque<Chunk>& line) {
+  constexpr int max_files = 6;
+  constexpr std::int64_t enough_bytes = 2'000'000;
+  const FileIndex* stretch = &line.front().array->file();
+  std::vector<Chunk> run;
+  std::int64_t bytes = 0;
+  for (int files = 0; files < max_files && bytes < enough_bytes && !line.empty();) {
+    const Chunk next = line.front();
+    if (&next.array->file() != stretch || !is_in_small_files(*next.array)) break;
+    line.pop_front();
+    const auto claim = [&](const Chunk& chunk) {
+      if (!cache_.claim_for_reading(chunk)) return false;
+      run.push_back(chunk);
+      bytes += chunk.decoded_bytes();
+      return true;
+    };
+    if (claim(next)) {
+      ++files;
+      const std::int64_t file = next.array->object_of(next.index);
+      for (const auto& [id, known] : in_small_files_[stretch]) {
+        const std::shared_ptr<const StoredArray> array = known.lock();
+        const std::int64_t count = array ? array->chunks_in_an_object() : 0;
+        for (std::int64_t i = 0; i < count; ++i) claim({array, file * count + i});
+      }
+    }
+    if (awaited_ > 0 && --awaited_ == 0) break;
   }
   return run;
 }

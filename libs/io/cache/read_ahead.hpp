@@ -3,6 +3,7 @@
 #include <array>
 #include <condition_variable>
 #include <deque>
+#include <map>
 #include <optional>
 #include <thread>
 #include <vector>
@@ -53,6 +54,7 @@ class ReadAhead {
   void run_thread();
   void give_advice(std::unique_lock<std::mutex>& lock);
   std::vector<Chunk> claim_run(std::deque<Chunk>& line);
+  std::vector<Chunk> claim_small_files(std::deque<Chunk>& line);
   void claim_neighbors(const Chunk& chunk, std::vector<Chunk>& run);
   void wait_for_room(std::vector<Chunk> deferred, bool is_distant);
 
@@ -70,6 +72,9 @@ class ReadAhead {
   std::deque<Chunk> deferred_;
   // These count as deferred too, so that nobody waits for them, and come last.
   std::deque<Chunk> distant_;
+  // The arrays that have been asked for in each stretch of small files in a store, by their ids.
+  std::map<const FileIndex*, std::map<std::uint64_t, std::weak_ptr<const StoredArray>>>
+      in_small_files_;
   std::vector<Chunk> to_advise_;
   std::array<std::uint64_t, 256> lately_advised_{};  // Neighboring blocks name the same chunks.
   std::optional<Clock::time_point> full_since_;
