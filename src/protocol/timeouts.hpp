@@ -44,8 +44,11 @@ struct Timeouts {
 
   // ---- Failure detection
 
-  // The host calls Node::tick this often.
+  // The host calls Node::tick this often. A node in which nothing happens rests: it asks only for
+  // the ticks that its probes and heartbeats need. One that has blocks first waits for the second
+  // time, since its ticks also measure how long the callbacks take.
   static constexpr Duration tick = 25ms;
+  static constexpr Duration quiet_before_rest = 1s;
   // An observer probes a machine this often while it answers, and at every tick once it does not.
   constexpr Duration probe_interval() const { return std::clamp(failure / 15, tick, 4 * tick); }
   // The shortest silence for which a machine is evicted while the others are idle. A longer failure
@@ -168,7 +171,12 @@ struct Timeouts {
   }
   // What it is taken to cost to give a task to a worker, and to set other machines to work.
   static constexpr Duration min_task = 50us;
-  static constexpr Duration team_cost = 100ms;
+  static constexpr Duration deal_cost = 100ms;
+  static constexpr Duration long_window = 4 * deal_cost;
+  // The machines of a team wait for each other in every round, and a longer window has more rounds.
+  static constexpr Seconds team_cost(Seconds on_one_machine) {
+    return deal_cost + std::min<Seconds>(on_one_machine / 2, 600ms);
+  }
   // The dealer's decisions take time for each open segment, so with very many it makes fewer.
   static constexpr Duration rest_per_open_segment = 10us;
 
