@@ -116,7 +116,9 @@ std::int64_t StoredArray::chunks_in_an_object() const {
 }
 
 const Encoding& StoredArray::encoding_of(std::int64_t chunk) const {
-  return stretch_ == nullptr ? encoding_ : stretch_->encoding(object_of(chunk), variable_);
+  if (stretch_ == nullptr) return encoding_;
+  return stretch_->encoding(variable_,
+                            Packing::of(stretch_->array(object_of(chunk), variable_)->encoding()));
 }
 
 const std::string& StoredArray::path_of(std::int64_t chunk) const {

@@ -185,12 +185,12 @@ std::shared_ptr<const StoredArray> Stretch::array(std::size_t file, std::size_t 
 }
 
 // Callers keep the reference, so each packing that this process meets is kept for good.
-const Encoding& Stretch::encoding(std::size_t file, std::size_t variable) const {
-  const std::shared_ptr<const StoredArray> own = array(file, variable);
-  if (own->encoding() == storage[variable].encoding) return storage[variable].encoding;
+const Encoding& Stretch::encoding(std::size_t variable, const Packing& packing) const {
+  const Encoding& usual = storage[variable].encoding;
+  if (packing == Packing::of(usual)) return usual;
+  const Encoding own = packing.with_the_rest_of(usual);
   return *objects::Shared<std::map<std::string, Encoding>>::with([&](auto& all) {
-    return &all.try_emplace(std::string(to_bytes(own->encoding()).text()), own->encoding())
-                .first->second;
+    return &all.try_emplace(std::string(to_bytes(own).text()), own).first->second;
   });
 }
 

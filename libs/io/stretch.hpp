@@ -7,6 +7,7 @@
 #include <set>
 
 #include "io/file_index.hpp"
+#include "io/packing.hpp"
 #include "io/remote/patterns.hpp"
 #include "io/remote/remote_file.hpp"
 #include "io/stored_array.hpp"
@@ -58,9 +59,9 @@ class Stretch : public FileIndex {
   // must be before the job runs, each file must store that variable just as the model does.
   void rely_on(std::size_t variable) const;
 
-  // These two inspect that file unless its machine has. Any thread may call them.
+  // Any thread may call these two. The first inspects that file unless its machine has.
   std::shared_ptr<const StoredArray> array(std::size_t file, std::size_t variable) const;
-  const Encoding& encoding(std::size_t file, std::size_t variable) const;
+  const Encoding& encoding(std::size_t variable, const Packing& packing) const;
 
  private:
   FileIndex read_header(std::size_t file) const;

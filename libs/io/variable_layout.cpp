@@ -42,9 +42,9 @@ ChunkPart ChunkPart::in_whole_chunk() const {
   return {{chunk.array, chunk.index}, box, offset + chunk.range_offset, strides};
 }
 
-ChunkView ChunkPart::view(std::shared_ptr<const std::byte> cells) const {
+ChunkView ChunkPart::view(std::shared_ptr<const std::byte> cells, const Encoding& encoding) const {
   const std::byte* first = cells.get();
-  return {box, first, strides, &chunk.array->encoding_of(chunk.index),
+  return {box, first, strides, &encoding,
           std::make_shared<std::pair<Chunk, std::shared_ptr<const std::byte>>>(chunk,
                                                                                std::move(cells))};
 }

@@ -30,7 +30,7 @@ struct ChunkPart {
   ChunkPart in_whole_chunk() const;  // the same cells, if `chunk` is only a range
 
   // `cells` points to its first cell, and keeps them all alive.
-  ChunkView view(std::shared_ptr<const std::byte> cells) const;
+  ChunkView view(std::shared_ptr<const std::byte> cells, const Encoding& encoding) const;
 };
 
 // What a Variable is: a map from its cells to those of stored arrays.

@@ -196,9 +196,11 @@ def test_a_listing_answers_for_every_object(tmp_path, s3, names):
     assert "HEAD" not in counts and counts["GET"] < 4 * len(DAYS), counts
 
 
-def test_variables_that_are_read_together_keep_their_own_cells(tmp_path, s3):
+@pytest.mark.parametrize("each", [lambda day: {}, lambda day: dict(scale=2.0 ** (-8 - day % 5))],
+                         ids=["floats", "a packing for each"])
+def test_variables_that_are_read_together_keep_their_own_cells(tmp_path, s3, each):
     (tmp_path / "days").mkdir()
-    record(tmp_path / "days")
+    record(tmp_path / "days", each=each)
     s3.upload(tmp_path / "days")
     check(tmp_path, DAYS, "s3://bucket/days/day_*.nc")
 

@@ -156,6 +156,25 @@ bool ChunkCache::lacks_room_for_cells(const Chunk& chunk) {
          !shared_.table.may_decode_ahead(*entry, chunk.decoded_bytes());
 }
 
+const Encoding& ChunkCache::encoding_of(const Chunk& chunk) {
+  const StoredArray& array = *chunk.array;
+  std::optional<Packing> packing;
+  if (array.stretch() != nullptr && array.is_remote()) {
+    const Lock lock(shared_.monitor);
+    if (const Entry* entry = shared_.table.find(key_of(chunk))) packing = entry->packing;
+  }
+  return packing ? array.stretch()->encoding(array.variable(), *packing)
+                 : array.encoding_of(chunk.index);
+}
+
+void ChunkCache::note_packing(const Read& read) {
+  const StoredArray& array = *read.chunk->array;
+  if (array.stretch() == nullptr || !array.is_remote()) return;
+  const Packing packing = Packing::of(array.encoding_of(read.chunk->index));
+  const Lock lock(shared_.monitor);
+  read.entry->packing = packing;
+}
+
 std::chrono::nanoseconds ChunkCache::cost_of(const Chunk& chunk) {
   const Lock lock(shared_.monitor);
   const Entry* entry = shared_.table.find(key_of(chunk));
@@ -471,6 +490,7 @@ std::vector<Chunk> ChunkCache::read_claimed(std::span<const Chunk> chunks,
       } else if (read.is_direct()) {
         load_directly(read);
       } else {
+        note_packing(read);
         next[i] = Next::read;
       }
     } catch (...) {

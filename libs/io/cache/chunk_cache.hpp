@@ -45,6 +45,7 @@ class ChunkCache {
   bool has_met(const Chunk& chunk);  // whether a block has wanted it, as far as it remembers
   bool lacks_room_for_cells(
       const Chunk& chunk);  // whether it is stored, and no decoder may take it
+  const Encoding& encoding_of(const Chunk& chunk);  // as StoredArray's, but mostly with no request
   std::chrono::nanoseconds cost_of(const Chunk& chunk);  // of reading and decoding it the last time
 
   // Says that the chunk will be used, and queues it for reading if it is absent and `queue` is set.
@@ -90,7 +91,7 @@ class ChunkCache {
                        std::chrono::nanoseconds timeout);
 
   void trim();
-  void clear();  // Unlike trim(), this keeps only the chunks that are in use.
+  void clear();                // Unlike trim(), this keeps only the chunks that are in use.
   std::size_t extent_bytes();  // no more than this of the budget is in use
 
   // Call this in a forked child, so that it never takes the lock. A thread that the child does not
@@ -118,6 +119,7 @@ class ChunkCache {
   Admission admit(std::span<const Chunk> chunks, Priority priority);
   bool locate_for_backlog(Read& read, Priority priority);
   bool locate_and_allocate(Read& read, Priority priority);
+  void note_packing(const Read& read);
   void load_directly(const Read& read);
   void read_groups(std::span<const std::span<const Read>> groups);
   void finish_group(std::span<const Read> group, std::chrono::nanoseconds cost);

@@ -35,7 +35,8 @@ ChunkView ChunkFetcher::Fetch::view(const Box& box) const {
     part.offset += (box.lower[axis] - all.lower[axis]) * stride;
     stride *= std::exchange(part.strides[axis], std::int64_t{stride});
   }
-  return part.view({std::make_shared<const Bytes>(cells), cells.data() + part.offset});
+  return part.view({std::make_shared<const Bytes>(cells), cells.data() + part.offset},
+                   part.chunk.array->encoding_of(part.chunk.index));
 }
 
 bool ChunkFetcher::is_worth_asking(std::uint16_t machine) {

@@ -290,7 +290,7 @@ bool ChunkReader::leave_to_peer(ChunkPlanner& planner, Pending& pending, Need ne
 std::optional<ChunkView> ChunkReader::try_get(ChunkPlanner& planner, Pending& pending,
                                               std::uint64_t began_at) {
   const ChunkPart& part = *pending.part;
-  if (pending.at_hand) return part.view(pending.at_hand);
+  if (pending.at_hand) return part.view(pending.at_hand, cache_.encoding_of(part.chunk));
   if (pending.fetch && pending.fetch->state == FetchState::arrived) {
     return pending.fetch->view(part.box);
   }
@@ -303,7 +303,7 @@ std::optional<ChunkView> ChunkReader::try_get(ChunkPlanner& planner, Pending& pe
   Cells cells = cache_.try_get(part.chunk, {part.offset, part.span_bytes()}, began_at);
   if (!cells) return std::nullopt;
   if (cache_.version() != version) serve();  // that may have taken a while
-  return part.view(std::move(cells));
+  return part.view(std::move(cells), cache_.encoding_of(part.chunk));
 }
 
 // The network has turned out too slow for these cells. Of an uncompressed chunk, the block will

@@ -7,6 +7,7 @@
 
 #include "io/cache/buffer_arena.hpp"
 #include "io/cache/spilled_chunks.hpp"
+#include "io/packing.hpp"
 
 namespace bw::io {
 
@@ -76,6 +77,9 @@ class ChunkTable {
     Buffer stored;  // from `reading` to `decoding`; or the error's text, if it has failed
     Buffer cells;   // from `reading` or `decoding` on
     std::chrono::nanoseconds cost{};  // of reading and decoding it
+    // Of a file in a store that was inspected late. Thousands of small ones may be read ahead,
+    // which is more than a machine remembers the headers of.
+    std::optional<Packing> packing;
     std::uint32_t skipped_codecs = 0;
     std::uint64_t failed_at = 0;  // the cache's version then
     bool is_bad_input = false;
