@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <set>
 
+#include "io/cache/chunk_reader.hpp"
 #include "io/file_index.hpp"
 #include "io/rereadable.hpp"
 #include "io/supplied_file.hpp"
@@ -149,7 +150,9 @@ const std::string& Variable::path_at(const Coords& cell) const {
 
 const Encoding& Variable::encoding_at(const Coords& cell) const {
   const io::Chunk chunk = layout_->chunks_in(box_of(cell))[0].chunk;
-  return chunk.array->encoding_of(chunk.index);
+  if (chunk.array->stretch() == nullptr || !chunk.array->is_remote())
+    return chunk.array->encoding_of(chunk.index);
+  return io::ChunkReader::of_this_process().cache().encoding_of(chunk);
 }
 
 double Variable::stored_bytes_per_cell(const Coords& cell) const {
