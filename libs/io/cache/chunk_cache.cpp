@@ -14,6 +14,7 @@
 #include "base/threads.hpp"
 #include "io/file_index.hpp"
 #include "io/machine_memo.hpp"
+#include "io/stretch.hpp"
 
 namespace bw::io {
 namespace {
@@ -104,6 +105,7 @@ struct ChunkCache::Shared {
   std::atomic<std::int64_t> decoded_bytes = 2 << 20;
   std::int64_t first_bytes = 0;  // that were decoded
   std::int64_t repeated_bytes = 0;
+  std::size_t copied_bytes = 0;  // see room_for_a_copy()
   bool has_warned = false;
 };
 
@@ -152,6 +154,25 @@ bool ChunkCache::lacks_room_for_cells(const Chunk& chunk) {
   const Entry* entry = shared_.table.find(key_of(chunk));
   return entry != nullptr && entry->state() == State::stored && entry->cells.empty() &&
          !shared_.table.may_decode_ahead(*entry, chunk.decoded_bytes());
+}
+
+const Encoding& ChunkCache::encoding_of(const Chunk& chunk) {
+  const StoredArray& array = *chunk.array;
+  std::optional<Packing> packing;
+  if (array.stretch() != nullptr && array.is_remote()) {
+    const Lock lock(shared_.monitor);
+    if (const Entry* entry = shared_.table.find(key_of(chunk))) packing = entry->packing;
+  }
+  return packing ? array.stretch()->encoding(array.variable(), *packing)
+                 : array.encoding_of(chunk.index);
+}
+
+void ChunkCache::note_packing(const Read& read) {
+  const StoredArray& array = *read.chunk->array;
+  if (array.stretch() == nullptr || !array.is_remote()) return;
+  const Packing packing = Packing::of(array.encoding_of(read.chunk->index));
+  const Lock lock(shared_.monitor);
+  read.entry->packing = packing;
 }
 
 std::chrono::nanoseconds ChunkCache::cost_of(const Chunk& chunk) {
@@ -371,17 +392,35 @@ Cells ChunkCache::take(Lock& lock, Entry& entry, ByteRange range) {
 
 // Null if the disk has failed. The chunk is then absent once nobody else is reading it.
 Cells ChunkCache::read_spilled(Lock& lock, Entry& entry, ByteRange range) {
-  const auto bytes = std::make_shared<Bytes>(range.bytes);
   shared_.table.pin(entry);
-  lock.unlock();
+  const std::shared_ptr<std::byte> bytes = room_for_a_copy(lock, range.bytes);
   const bool is_intact =
-      spilled_.read(entry.place_on_disk(), range.offset, {bytes->data(), bytes->size()});
+      spilled_.read(entry.place_on_disk(), range.offset, Buffer(bytes.get(), range.bytes));
   lock.lock();
   if (!is_intact) shared_.table.lose_spilled(entry);
   shared_.table.unpin(entry);
-  if (is_intact) return {bytes, bytes->data()};
-  shared_.monitor.announce_change(EventCount::all_topics);
-  return nullptr;
+  if (!is_intact) shared_.monitor.announce_change(EventCount::all_topics);
+  lock.unlock();
+  return is_intact ? bytes : nullptr;
+}
+
+// Releases the lock. Chunks are spilled when memory is short, and then the heap gives back its free
+// pages all the time. A copy on the heap would have to fault in new ones.
+std::shared_ptr<std::byte> ChunkCache::room_for_a_copy(Lock& lock, std::size_t bytes) {
+  const bool may_borrow = shared_.copied_bytes + bytes <= budget_bytes() / 8;
+  const Buffer room = may_borrow ? shared_.table.allocate(bytes, Priority::reserve) : Buffer();
+  shared_.copied_bytes += room.size();
+  lock.unlock();
+  if (room.empty()) {
+    const auto own = std::make_shared<Bytes>(bytes);
+    return {own, own->data()};
+  }
+  return {room.data(), [this, room](const std::byte*) {
+            if (is_abandoned_) return;
+            const Lock again(shared_.monitor);
+            shared_.copied_bytes -= room.size();
+            shared_.table.free(room);
+          }};
 }
 
 // Gives up a claim. Needs the lock.
@@ -436,6 +475,7 @@ std::vector<Chunk> ChunkCache::read_claimed(std::span<const Chunk> chunks,
                                             Priority priority) noexcept {
   const Admission admission = admit(chunks, priority);
   if (admission == Admission::deferred) return {chunks.begin(), chunks.end()};
+  const std::list wholes = files_to_fetch_whole(chunks);
   enum class Next : std::uint8_t { nothing, defer, read };
   std::vector<Read> all(chunks.size());
   std::vector<Next> next(chunks.size());
@@ -450,6 +490,7 @@ std::vector<Chunk> ChunkCache::read_claimed(std::span<const Chunk> chunks,
       } else if (read.is_direct()) {
         load_directly(read);
       } else {
+        note_packing(read);
         next[i] = Next::read;
       }
     } catch (...) {
@@ -485,6 +526,7 @@ std::vector<Chunk> ChunkCache::read_claimed(std::span<const Chunk> chunks,
 // chunks join the backlog, unless the cache is too small for one. They join it or wait all
 // together, since a part of them would make a short range. See journal/backlog.md.
 ChunkCache::Admission ChunkCache::admit(std::span<const Chunk> chunks, Priority priority) {
+  if (chunks.empty()) return Admission::with_cells;
   const auto likely_bytes = [share = stored_share()](const Chunk& chunk) {
     return static_cast<std::size_t>(share * static_cast<double>(chunk.decoded_bytes()));
   };
@@ -499,6 +541,9 @@ ChunkCache::Admission ChunkCache::admit(std::span<const Chunk> chunks, Priority 
     }
   }
   const Lock lock(shared_.monitor);
+  Entry& first = *table.find(key_of(chunks[0]));
+  first.is_compressed = true;
+  if (table.may_wait_on_disk(first)) priority = std::max(priority, Priority::ahead);
   const bool has_room = table.make_room_in_backlog(bytes, priority);
   if (!has_room && priority >= Priority::now) return Admission::with_cells;
   for (const Chunk& chunk : chunks) {

@@ -45,6 +45,7 @@ class ChunkCache {
   bool has_met(const Chunk& chunk);  // whether a block has wanted it, as far as it remembers
   bool lacks_room_for_cells(
       const Chunk& chunk);  // whether it is stored, and no decoder may take it
+  const Encoding& encoding_of(const Chunk& chunk);  // as StoredArray's, but mostly with no request
   std::chrono::nanoseconds cost_of(const Chunk& chunk);  // of reading and decoding it the last time
 
   // Says that the chunk will be used, and queues it for reading if it is absent and `queue` is set.
@@ -106,6 +107,7 @@ class ChunkCache {
 
   Cells take(Lock& lock, Entry& entry, ByteRange range);
   Cells read_spilled(Lock& lock, Entry& entry, ByteRange range);
+  std::shared_ptr<std::byte> room_for_a_copy(Lock& lock, std::size_t bytes);
   Buffer allocate(Lock& lock, std::size_t bytes, Priority priority);
   bool fill(Lock& lock, Entry& entry, const Chunk& chunk, Priority priority = Priority::now);
   void count_decoding(Entry& entry, const Chunk& chunk);
@@ -117,6 +119,7 @@ class ChunkCache {
   Admission admit(std::span<const Chunk> chunks, Priority priority);
   bool locate_for_backlog(Read& read, Priority priority);
   bool locate_and_allocate(Read& read, Priority priority);
+  void note_packing(const Read& read);
   void load_directly(const Read& read);
   void read_groups(std::span<const std::span<const Read>> groups);
   void finish_group(std::span<const Read> group, std::chrono::nanoseconds cost);

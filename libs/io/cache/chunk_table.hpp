@@ -7,6 +7,7 @@
 
 #include "io/cache/buffer_arena.hpp"
 #include "io/cache/spilled_chunks.hpp"
+#include "io/packing.hpp"
 
 namespace bw::io {
 
@@ -76,6 +77,9 @@ class ChunkTable {
     Buffer stored;  // from `reading` to `decoding`; or the error's text, if it has failed
     Buffer cells;   // from `reading` or `decoding` on
     std::chrono::nanoseconds cost{};  // of reading and decoding it
+    // Of a file in a store that was inspected late. Thousands of small ones may be read ahead,
+    // which is more than a machine remembers the headers of.
+    std::optional<Packing> packing;
     std::uint32_t skipped_codecs = 0;
     std::uint64_t failed_at = 0;  // the cache's version then
     bool is_bad_input = false;
@@ -122,7 +126,8 @@ class ChunkTable {
   void set_state(Entry& entry, State state);
   // Empty if there is no room. May evict any chunk that is neither pinned nor claimed.
   Buffer allocate(std::size_t bytes, Priority priority);
-  std::size_t max_bytes(Priority priority) const;  // of all buffers together
+  void free(Buffer buffer) { arena_.free(buffer); }  // which is no entry's
+  std::size_t max_bytes(Priority priority) const;    // of all buffers together
 
   // A wanted chunk that had better be spilled, to make room, than be decoded again; or null. It is
   // pinned and has a place on the disk, and the caller must write it there and then end_spill().
