@@ -7,3 +7,4 @@
 2. Do the scripts work on separate machines, and does a machine of 16 GB keep up with days of 50 levels? Eight machines and two servers answer it.
 3. With all 11,688 files on 64 machines, through all losses, is the census within 1.25 times its floor and 1.1 times its bytes? What do the start, the commits, the lasting copy and
    the publishing of some hundred million rows cost at that size, and is every row right?
+4. Added after the first run on eight machines: if a machine's workers share each window, is less fetched twice, and what does that cost on 8 idle cores? Does the new join publish in seconds?

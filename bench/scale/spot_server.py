@@ -6,7 +6,9 @@ import bisect
 import dataclasses
 import hashlib
 import os
+import random
 import sys
+import time
 from collections import Counter
 from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
@@ -19,10 +21,21 @@ from spot_plan import RECORD, Board, Plan, Timetable  # which extends the path f
 
 from harness import BLOCKWORK, timed
 from record_layouts import AXES, DEFLATED, FOLDER, WRITTEN_DAYS, daily_files, write_day
-from throttled_store import Object, Store, serving
+from throttled_store import Connection, Object, Store, serving
 
 CHUNK = (1, 7, 341, 720)
 FORMAT, SCALE = "NETCDF4_CLASSIC", 0.0006
+BUSY_BACKLOG_S = 0.05
+CLOSED_SHARE = 0.1  # of a busy server's replies
+
+
+class MovingConnection(Connection):
+    """A busy server has some clients connect anew, and so to any server. Otherwise a few servers would idle."""
+
+    def send_head(self, status: int, size: int, more: str = "") -> None:
+        is_busy = self.server.link_free_at > time.monotonic() + BUSY_BACKLOG_S
+        closes = status == 206 and is_busy and random.random() < CLOSED_SHARE
+        super().send_head(status, size, more + "Connection: close\r\n" * closes)
 
 
 def make_day(path: Path, shape: list[int], day: int) -> None:
@@ -72,6 +85,8 @@ def main(results: str, run: str, index: str) -> None:
     host, port = plan.servers[int(index)].split(":")
     os.sync()
     with serving(objects, plan.rate / len(plan.servers), (host, int(port))) as store:
+        if len(plan.servers) > 1:
+            store.RequestHandlerClass = MovingConnection
         # The floor finds its chunks before it is timed.
         latency, store.latency_s, store.other_buckets = store.latency_s, (0, 0), results
         board.put(f"serving-{index}", [hashlib.file_digest(path.open("rb"), "sha256").hexdigest()
