@@ -156,6 +156,25 @@ bool ChunkCache::lacks_room_for_cells(const Chunk& chunk) {
          !shared_.table.may_decode_ahead(*entry, chunk.decoded_bytes());
 }
 
+const Encoding& ChunkCache::encoding_of(const Chunk& chunk) {
+  const StoredArray& array = *chunk.array;
+  std::optional<Packing> packing;
+  if (array.stretch() != nullptr && array.is_remote()) {
+    const Lock lock(shared_.monitor);
+    if (const Entry* entry = shared_.table.find(key_of(chunk))) packing = entry->packing;
+  }
+  return packing ? array.stretch()->encoding(array.variable(), *packing)
+                 : array.encoding_of(chunk.index);
+}
+
+void ChunkCache::note_packing(const Read& read) {
+  const StoredArray& array = *read.chunk->array;
+  if (array.stretch() == nullptr || !array.is_remote()) return;
+  const Packing packing = Packing::of(array.encoding_of(read.chunk->index));
+  const Lock lock(shared_.monitor);
+  read.entry->packing = packing;
+}
+
 std::chrono::nanoseconds ChunkCache::cost_of(const Chunk& chunk) {
   const Lock lock(shared_.monitor);
   const Entry* entry = shared_.table.find(key_of(chunk));
@@ -471,6 +490,7 @@ std::vector<Chunk> ChunkCache::read_claimed(std::span<const Chunk> chunks,
       } else if (read.is_direct()) {
         load_directly(read);
       } else {
+        note_packing(read);
         next[i] = Next::read;
       }
     } catch (...) {
@@ -506,6 +526,7 @@ std::vector<Chunk> ChunkCache::read_claimed(std::span<const Chunk> chunks,
 // chunks join the backlog, unless the cache is too small for one. They join it or wait all
 // together, since a part of them would make a short range. See journal/backlog.md.
 ChunkCache::Admission ChunkCache::admit(std::span<const Chunk> chunks, Priority priority) {
+  if (chunks.empty()) return Admission::with_cells;
   const auto likely_bytes = [share = stored_share()](const Chunk& chunk) {
     return static_cast<std::size_t>(share * static_cast<double>(chunk.decoded_bytes()));
   };
@@ -520,6 +541,9 @@ ChunkCache::Admission ChunkCache::admit(std::span<const Chunk> chunks, Priority 
     }
   }
   const Lock lock(shared_.monitor);
+  Entry& first = *table.find(key_of(chunks[0]));
+  first.is_compressed = true;
+  if (table.may_wait_on_disk(first)) priority = std::max(priority, Priority::ahead);
   const bool has_room = table.make_room_in_backlog(bytes, priority);
   if (!has_room && priority >= Priority::now) return Admission::with_cells;
   for (const Chunk& chunk : chunks) {
