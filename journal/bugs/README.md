@@ -5,7 +5,7 @@ the attempts that failed, its test, what a reviewer tried against the fix, and t
 and by how likely a user is to meet it.
 The open ones are the [known issues](../../docs/known-issues.md). `tools/bug_index.py` writes this page.
 
-Of 732 bugs, 725 are fixed and 7 are open.
+Of 751 bugs, 726 are fixed and 25 are open.
 
 ## A replica counts only on evidence, and a job is done only when its own output is published
 
@@ -74,6 +74,10 @@ Of 732 bugs, 725 are fixed and 7 are open.
 
 | bug | kind | rank | state |
 | --- | --- | --- | --- |
+| [A Zarr filter with big-endian numbers is refused as an unknown codec](a-big-endian-filter-is-called-an-unknown-codec.md) | lesser fault | 3 | open |
+| [An axis in `°E` is refused](a-degree-sign-in-units-is-refused.md) | lesser fault | 3 | open |
+| [A file that the script has just written is refused as replaced](a-new-file-is-refused-as-replaced.md) | lesser fault | 3 | open |
+| [Some files of five axes are refused, although one axis has length 1](some-files-of-five-axes-are-refused.md) | lesser fault | 3 | open |
 | [After arithmetic or a renaming, the census took nominal axes, or another field's map, for the grid](a-computed-dataset-falls-back-to-nominal-axes.md) | wrong answer | 1 | fixed |
 | [An array that a bucket did not list gave an empty catalog](absent-array-in-a-bucket-gives-empty-catalog.md) | wrong answer | 1 | fixed |
 | [The census copied a remote store that was gone as land, and one that was packed anew by its old scale](census-copies-a-remote-store-that-is-gone-as-land.md) | wrong answer | 1 | fixed |
@@ -231,7 +235,9 @@ Of 732 bugs, 725 are fixed and 7 are open.
 
 | bug | kind | rank | state |
 | --- | --- | --- | --- |
-| [A published output in stripes is not written again if its writer is resumed after the other machines](stripe-holders-leave-before-a-late-writer.md) | broken promise | 3 | open |
+| [A policy that forbids only the output's own key is noticed only when the job is done](a-forbidden-key-is-noticed-only-at-the-end.md) | lesser fault | 3 | open |
+| [A holder that returns alone does not say that the output was published elsewhere](a-lone-holder-does-not-say-that-the-output-exists.md) | lesser fault | 3 | open |
+| [Under `blockwork node`, an append with nothing new computes the last one again](a-node-repeats-the-last-append.md) | lesser fault | 3 | open |
 | [A result is read from the file that it has replaced](a-result-is-read-from-the-file-that-it-replaced.md) | wrong answer | 1 | fixed |
 | [`--check` replaced the job's own input](check-replaces-the-input.md) | lost data | 1 | fixed |
 | [A second run destroyed what the user had corrected or appended](edited-outputs-are-destroyed.md) | lost data | 1 | fixed |
@@ -291,6 +297,7 @@ Of 732 bugs, 725 are fixed and 7 are open.
 | [A variable that NetCDF stores under another name fails the job](netcdf-stores-a-variable-under-another-name.md) | broken promise | 3 | fixed |
 | [xarray reads fill values from a store in a bucket that was replaced after it was opened](open-store-in-a-bucket-turns-to-nan.md) | wrong answer | 3 | fixed |
 | [A copy that a server finishes two jobs late changes a store in a bucket](slow-copy-lands-on-a-later-store.md) | wrong answer | 3 | fixed |
+| [A published output in stripes is not written again if its writer is resumed after the other machines](stripe-holders-leave-before-a-late-writer.md) | broken promise | 3 | fixed |
 | [Tombstones spoiled an array that `finish` added to a store in a bucket](tombstones-spoil-an-array-that-finish-adds.md) | crash | 3 | fixed |
 | [Two outputs that are one file fail only after the job has run](two-outputs-behind-a-link-fail-late.md) | broken promise | 3 | fixed |
 | [Two runs with one secret removed each other's drafts for ever](two-runs-with-one-secret-remove-each-others-drafts.md) | hang | 3 | fixed |
@@ -300,6 +307,7 @@ Of 732 bugs, 725 are fixed and 7 are open.
 
 | bug | kind | rank | state |
 | --- | --- | --- | --- |
+| [Several machines refuse a job that began on one, if its input is on a local disk](a-fleet-refuses-a-job-that-began-on-one-machine.md) | broken promise | 3 | open |
 | [An undeclared file that is edited during a launch is not noticed](an-undeclared-file-that-is-edited-during-a-launch-is-not-noticed.md) | unnoticed change | 3 | open |
 | [Only one machine knew which file a finished job had read, and another gave the old result](a-finished-jobs-notes-were-known-to-one-machine.md) | wrong answer | 1 | fixed |
 | [A resume mixed old and new cells of an array that was open for writing](changed-input-that-is-open-for-writing-is-mixed.md) | wrong answer | 1 | fixed |
@@ -420,6 +428,12 @@ Of 732 bugs, 725 are fixed and 7 are open.
 | bug | kind | rank | state |
 | --- | --- | --- | --- |
 | [SIGTERM to every process loses the work since the last commit if callbacks run programs](sigterm-to-every-process-loses-work-if-callbacks-run-programs.md) | broken promise | 2 | open |
+| [A call that runs no job fails on a pool](a-call-that-runs-no-job-fails-on-a-pool.md) | broken promise | 3 | open |
+| [A script that fails after quick calls does not name the folder that it keeps](a-failed-script-does-not-name-its-folder.md) | lesser fault | 3 | open |
+| [In a resumed script, `compute(append_dim=)` also returns what later calls had appended](a-resumed-append-returns-later-parts-too.md) | wrong answer | 3 | open |
+| [A script that ends well in a resume keeps its folder](a-resumed-script-keeps-its-folder.md) | lesser fault | 3 | open |
+| [A script that writes a catalog and then appends to it cannot be resumed](a-script-is-not-resumed-after-it-extends-its-own-catalog.md) | broken promise | 3 | open |
+| [A second SIGTERM kills a census that has just stopped waiting for its ledger](a-second-sigterm-takes-the-last-message.md) | broken promise | 3 | open |
 | [Under Slurm, a script fails if its machine stalls while the script's own code writes NetCDF](a-stall-while-a-script-writes-netcdf-fails-it.md) | broken promise | 3 | open |
 | [A stalled writer of a dropped start replaced the output](a-stalled-writer-of-a-dropped-start-replaces-the-output.md) | wrong answer | 1 | fixed |
 | [The resume that nodes advised ran a program's first job on the commit of its second](advised-resume-of-a-later-job-runs-the-first-on-its-commit.md) | wrong answer | 1 | fixed |
@@ -671,7 +685,12 @@ Of 732 bugs, 725 are fixed and 7 are open.
 
 | bug | kind | rank | state |
 | --- | --- | --- | --- |
+| [A `bw.Job` that its own callbacks name is never freed](a-job-that-its-callbacks-name-is-never-freed.md) | lesser fault | 3 | open |
 | [A NaN that a function of `apply` puts into a bin is skipped](a-nan-that-a-function-puts-into-a-bin-is-skipped.md) | wrong answer | 3 | open |
+| [A second append of times with a time zone fails](a-second-append-of-times-with-a-zone-fails.md) | lesser fault | 3 | open |
+| [A sliding job can fail for a variable that its callbacks name but never read](a-sliding-job-is-refused-for-a-variable-that-it-does-not-read.md) | lesser fault | 3 | open |
+| [`groupby_bins` fails on a block of `apply` that is all land](groupby-bins-fails-on-a-block-of-land.md) | broken promise | 3 | open |
+| [The polarity of an eddy that is symmetric about the equator depends on the blocks](polarity-on-the-equator-depends-on-the-blocks.md) | broken promise | 3 | open |
 | [A death changes the last digits of sums over an array whose axes were moved](a-death-changes-the-bits-of-a-transposed-state.md) | wrong answer | 1 | fixed |
 | [A generator in `self.rng` gives every worker the same numbers](a-generator-in-an-object-repeats-on-every-worker.md) | wrong answer | 1 | fixed |
 | [A job pairs the north of one field with the south of another](a-job-reads-a-reversed-field-upside-down.md) | wrong answer | 1 | fixed |

@@ -151,7 +151,8 @@ def open_bugs():
     for page in sorted((ROOT / "journal/bugs").glob("*.md")):
         if re.search(r"^Group: .* State: open\b", text := page.read_text(), re.MULTILINE):
             promises = BROKEN_BY.get(page.stem) or list(map(int, re.findall(r"[Pp]romises? (\d+)", text)))
-            assert promises, f"add {page.stem} to BROKEN_BY"
+            may_break_none = re.search(r"^Group: .* Kind: (lesser fault|failed check)\.", text, re.MULTILINE)
+            assert promises or may_break_none, f"add {page.stem} to BROKEN_BY"
             yield page.stem, promises
 
 

@@ -1,0 +1,13 @@
+# A policy that forbids only the output's own key is noticed only when the job is done
+
+Group: output. Kind: lesser fault. Rank: 3. State: open.
+
+**Found by.** Building the trial of a bucket's rights.
+
+**How it showed.** The census ran to its end, and then exited with 1 and the store's `AccessDenied`.
+
+**Cause.** The trial before the job writes beside the output, and not under its key.
+
+**To avoid it.** Mend the policy, and resume.
+
+**Test.** `test_known_issues.py::test_an_output_whose_own_key_is_forbidden_is_refused_before_the_job_starts`, which is expected to fail.

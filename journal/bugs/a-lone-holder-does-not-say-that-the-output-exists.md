@@ -1,0 +1,13 @@
+# A holder that returns alone does not say that the output was published elsewhere
+
+Group: output. Kind: lesser fault. Rank: 3. State: open.
+
+**Found by.** [An independent check of sliding and stripes](../reviews/sliding-and-stripes.md).
+
+**How it showed.** One holder of the result had published a striped output in its own folder. The other was resumed alone. It waited 20 s for the stripes, exited with 1 and offered `--from-start`, with no word of the output that exists.
+
+**Cause.** It does not see the file, so it sets out to write it again, and reports only why it cannot.
+
+**To avoid it.** Look for the output on the other holder first.
+
+**Test.** `test_known_issues.py::test_a_holder_that_returns_alone_says_where_the_output_is`, which is expected to fail.

@@ -1,0 +1,250 @@
+"""The lesser open bugs that show from Python. Each test asserts what is right, and is expected to fail.
+
+Once a bug is fixed, its test loses the mark and moves to the file of its subject.
+"""
+
+import contextlib
+import gc
+import operator
+import subprocess
+import sys
+import textwrap
+import weakref
+from pathlib import Path
+
+import h5netcdf
+import numcodecs
+import numpy as np
+import pandas as pd
+import pytest
+import xarray as xr
+import zarr
+from harness import BLOCKWORK, TIMEOUT_SECONDS, blockwork, words
+from pools import start_pool
+from test_census_append import Record
+from test_census_axes import LON, assert_is_the_cyclone, on_axes, sea
+from test_compute_append import append, record
+from test_sliding import SST, sliding_job
+
+import blockwork as bw
+
+known_issue = pytest.mark.known_issue
+pytestmark = pytest.mark.filterwarnings("ignore::UserWarning", "ignore::FutureWarning")
+
+
+@pytest.fixture(autouse=True)
+def in_a_folder_of_its_own(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+
+
+@contextlib.contextmanager
+def must_not_raise(message):
+    """A known issue is a failed assertion, so any error but this one still fails the test."""
+    try:
+        yield
+    except Exception as error:
+        assert message not in str(error)
+        raise
+
+
+def census(source, **options):
+    return bw.census(source, processes=1, threshold=-2e-11, **options)
+
+
+@known_issue("polarity-on-the-equator-depends-on-the-blocks")
+def test_eddies_on_the_equator_have_one_polarity_for_any_blocks():
+    """Rounding decides each, so there are enough of them for some to differ on any processor."""
+    lon, lat = np.arange(3000) * 0.1, np.arange(-20, 21) * 0.1
+    x, y = np.meshgrid(lon % 5 - 2.5, lat)
+    swirl = np.exp(-(x * x + y * y) * (1 + lon / 200))
+    on_axes(0.01 - y * swirl, 0.01 + x * swirl, lon, lat).to_netcdf("sea.nc")
+    whole, divided = (census("sea.nc", blocks=(1, 1, rows, 1)).polarity.tolist() for rows in (1, 7))
+    assert whole == divided
+
+
+@known_issue("a-degree-sign-in-units-is-refused")
+def test_longitudes_whose_units_have_a_degree_sign():
+    sea().assign_coords(lon=("lon", LON, {"units": "°E"})).to_netcdf("sea.nc")
+    with must_not_raise("found no coordinates"):
+        assert_is_the_cyclone(census("sea.nc"))
+
+
+@known_issue("some-files-of-five-axes-are-refused")
+def test_five_axes_with_chunks_beyond_the_one_member():
+    field = sea().u.expand_dims(member=1, time=2, depth=2)
+    field.to_netcdf("u.nc", unlimited_dims=["member"], encoding={"u": {"chunksizes": (4, 1, 1, 40, 40)}})
+    with must_not_raise("its chunks reach beyond"):
+        np.testing.assert_array_equal(bw.open("u.nc", "u"), field[0])
+
+
+@known_issue("some-files-of-five-axes-are-refused")
+def test_five_axes_with_the_newer_chunk_indexes():
+    field = sea().u.expand_dims(member=1, time=2, depth=2)
+    with h5netcdf.File("u.nc", "w", libver="v110") as file:
+        file.dimensions = dict(field.sizes)
+        file.create_variable("u", field.dims, data=field.values, chunks=(1, 1, 1, 40, 40))
+    with must_not_raise("an unusual index of chunks"):
+        np.testing.assert_array_equal(bw.open("u.nc", "u"), field[0])
+
+
+@known_issue("some-files-of-five-axes-are-refused")
+def test_five_axes_are_joined_although_one_file_has_a_single_snapshot():
+    field = sea().u.expand_dims(MT=pd.date_range("2020", periods=3), depth=2, run=1)
+    field[:2].to_netcdf("a.nc")
+    field[2:].to_netcdf("b.nc")
+    with must_not_raise("has time at another place"):
+        np.testing.assert_array_equal(bw.open(["a.nc", "b.nc"], "u"), field[:, :, 0])
+
+
+@known_issue("a-big-endian-filter-is-called-an-unknown-codec")
+def test_a_zarr_filter_with_big_endian_numbers():
+    array = zarr.open_group("a.zarr", zarr_format=2).create_array(
+        "a", shape=(9,), dtype=">i4", filters=[numcodecs.Delta(">i4")], fill_value=None)
+    array[:] = np.arange(9)
+    with must_not_raise("unknown codec"):
+        np.testing.assert_array_equal(bw.open("a.zarr", "a"), np.arange(9))
+
+
+@known_issue("groupby-bins-fails-on-a-block-of-land")
+def test_bins_are_summed_although_a_block_is_all_land():
+    def total(a):
+        return a.groupby_bins(a, [0, 4, 10]).sum()
+
+    field = xr.DataArray(np.r_[1:8., np.nan], dims="x", name="a")
+    with must_not_raise("None of the data falls within bins"):
+        xr.testing.assert_equal(bw.apply(total, field, combine="sum", blocks={"x": 8}, processes=1), total(field))
+
+
+@known_issue("a-new-file-is-refused-as-replaced")
+def test_a_new_file_whose_times_are_assigned_again():
+    record().to_netcdf("sst.nc")
+    sst = xr.open_dataset("sst.nc").sst.assign_coords(time=record().time.values)
+    gc.collect()  # so that the opened Dataset has certainly gone
+    with must_not_raise("was replaced"):
+        xr.testing.assert_allclose(bw.reduce(sst, "mean", "lat", processes=1), record().mean("lat"))
+
+
+@known_issue("a-new-file-is-refused-as-replaced")
+def test_a_new_file_that_is_only_upsampled():
+    record().to_netcdf("sst.nc")
+    sst = xr.open_dataset("sst.nc", chunks={}).sst.resample(time="1min").ffill()
+    gc.collect()  # so that the opened Dataset has certainly gone
+    with must_not_raise("was replaced"):
+        xr.testing.assert_equal(bw.compute(sst, processes=1), record().resample(time="1min").ffill())
+
+
+@known_issue("a-sliding-job-is-refused-for-a-variable-that-it-does-not-read")
+def test_a_sliding_job_reads_only_one_of_two_variables_that_run_opposite_ways(run):
+    north = SST.assign_coords(lat=np.arange(12))
+    south = north.sortby("lat", ascending=False)
+    for is_north_read in False, True:
+        job = sliding_job()
+        with job.slide():
+            job.each(lambda cells, block, pick=is_north_read: block.read(north if pick else south).sum())
+        job.join_windows(int, sum)
+        total = job.scan_windows(int, 0, operator.add)
+        with must_not_raise("different orders"):
+            assert run(job, machines=1, processes=1).get(total) == SST.sum()
+
+
+@known_issue("a-second-append-of-times-with-a-zone-fails")
+def test_times_with_a_zone_are_appended():
+    field = record(tz="UTC")
+    append(field[:7])
+    with must_not_raise("UTC"):
+        np.testing.assert_array_equal(append(field[7:]), field)
+
+
+@known_issue("a-job-that-its-callbacks-name-is-never-freed")
+def test_a_job_that_its_callbacks_name_frees_its_input(run):
+    def analyse():
+        cells, job = np.ones(4), bw.Job(blocks=2)
+        job.load(lambda block: cells.sum() / job.grid.block_count)
+        run(job, machines=1, processes=1)
+        return weakref.ref(cells)
+
+    cells = analyse()
+    gc.collect()
+    assert cells() is None
+
+
+def fail_once(script, calls, *options):
+    """Runs a script that fails after its `calls`, and that prints "ended" in any later run."""
+    path = script("import os, blockwork as bw, xarray as xr\n"
+                  "sst = xr.DataArray([1., 2], {'time': [0, 1]}, name='sst')\n" + textwrap.dedent(calls) +
+                  "\nif not os.path.exists('mended'):\n    raise KeyError('a mistake')\nprint('ended')\n")
+    failed = subprocess.run([sys.executable, path, "--processes", "1", *options], capture_output=True, text=True,
+                            timeout=TIMEOUT_SECONDS)
+    if "KeyError: 'a mistake'" not in failed.stderr:
+        pytest.fail(failed.stderr)
+    Path("mended").touch()
+    return failed
+
+
+@known_issue("a-failed-script-does-not-name-its-folder")
+def test_a_script_that_fails_names_the_folder_that_it_keeps(script):
+    """A call names it too if the host is slow, so only what follows the call counts."""
+    failed = fail_once(script, "bw.reduce(sst, 'sum')\nos.write(2, b'after the call')")
+    assert all(folder.name in failed.stderr.partition("after the call")[2] for folder in Path().glob("blockwork-*"))
+
+
+@known_issue("a-resumed-script-keeps-its-folder")
+def test_a_script_that_ends_well_in_a_resume_leaves_no_folder(script):
+    fail_once(script, "bw.reduce(sst, 'sum')")
+    folder, = Path().glob("blockwork-*")
+    blockwork("resume", folder, check=True)
+    assert not folder.exists()
+
+
+TWO_APPENDS = """
+    first = bw.compute(sst[:1], "out.nc", append_dim="time")
+    print(float({}))
+    bw.compute(sst[1:], "out.nc", append_dim="time")
+"""
+
+
+@known_issue("a-resumed-append-returns-later-parts-too")
+def test_an_append_returns_the_same_record_in_a_resume(script):
+    fail_once(script, TWO_APPENDS.format("first.mean()"), "--dir", "job")
+    resumed = blockwork("resume job")
+    assert resumed.returncode == 2 or resumed.stdout == "1.0\nended\n"
+
+
+@known_issue("a-resumed-append-returns-later-parts-too")
+def test_a_script_is_resumed_although_a_job_lies_between_its_appends(script):
+    fail_once(script, TWO_APPENDS.format("bw.reduce(first, 'mean')"), "--dir", "job")
+    resumed = blockwork("resume job")
+    assert resumed.stdout == "1.0\nended\n", resumed.stderr
+
+
+@known_issue("a-script-is-not-resumed-after-it-extends-its-own-catalog")
+def test_a_script_is_resumed_although_it_has_extended_its_own_catalog(jobs, script):
+    Record(jobs, shape=(3, 1, 30, 40))
+    fail_once(script, """
+        bw.census(["day00.nc", "day01.nc"], output="eddies.csv")
+        bw.census(["day01.nc", "day02.nc"], output="eddies.csv", append=True)
+    """, "--dir", "job")
+    resumed = blockwork("resume job")
+    assert resumed.stdout == "ended\n", resumed.stderr
+
+
+@known_issue("a-node-repeats-the-last-append")
+def test_a_node_appends_nothing_if_nothing_is_new(jobs, start_node):
+    days = Record(jobs, shape=(3, 1, 30, 40))
+    days.run(0, 2)
+    days.run(1, 3)
+    node = start_node("a", [BLOCKWORK, *words(*days.words(1, 3), "--append")], machines=1, processes=1)
+    assert node.wait() == 0 and "appending 1 " not in node.stderr
+
+
+@pytest.fixture
+def pool(jobs):
+    with bw.connect(start_pool(jobs, 1).dir) as connected:
+        yield connected
+
+
+@known_issue("a-call-that-runs-no-job-fails-on-a-pool")
+def test_an_append_with_nothing_new_does_nothing_on_a_pool(pool):
+    append(record(), pool=False).close()
+    with must_not_raise("ended without a result"):
+        xr.testing.assert_equal(bw.compute(record(), "out.nc", append_dim="time"), record())
