@@ -133,6 +133,19 @@ bool is_replay_invalid(const ClusterSnapshot& cluster) {
          HealthMonitor::suspects_replay(cluster);
 }
 
+// Whether a member with a working store has yet to report on this generation, as when one of its
+// workers is blocked. The job then waits for that member, and not for room.
+bool has_room_on_a_late_member(const ClusterSnapshot& cluster) {
+  for (MachineId machine; machine.value < cluster.view.members.size(); machine = machine + 1) {
+    const Member& member = cluster.view.member(machine);
+    const PeerState* peer = cluster.replicas.peer(machine);
+    if (member.alive && cluster.may_work(machine) && cluster.current_heartbeat(member) == nullptr &&
+        peer != nullptr && !peer->heartbeat->store_failing)
+      return true;
+  }
+  return false;
+}
+
 }  // namespace
 
 void MembershipPolicy::on_record(const Record& before, const Record& after, Time now) {
@@ -250,6 +263,9 @@ void MembershipPolicy::evict_full_stores(const ClusterSnapshot& cluster, Round s
       standings_.add({Incident::Kind::store_full, heartbeat.node.name}, cluster.now);
     }
   }
+  if (!stores.empty() && std::ranges::all_of(stores, &FullStores::Machine::is_failing) &&
+      has_room_on_a_late_member(cluster))
+    return;
   const FullStores::Job job{is_finished, cluster.has_outputs(), slowest};
   for (const MachineId machine : full_stores_.review(stores, job, cluster.now)) {
     standings_.add({Incident::Kind::store_full, cluster.view.member(machine).node.name},

@@ -450,6 +450,18 @@ TEST(Story, ACommitIsReplicatedWhileTheJobWaitsForTheWord) {
   EXPECT_FALSE(run_seed(95750000422, /*tracing=*/false).violation.has_value());
 }
 
+TEST(Story, AJobIsNotPausedForRoomWhileTheMemberWithRoomHasABlockedWorker) {
+  Scenario scenario = plain_job(3, 1);
+  scenario.job_time = 4s;
+  scenario.faults = {{.kind = "full-disk", .wait = 300ms, .machine = 1},
+                     {.kind = "worker-deadlock", .machine = 2, .lasts = 0s},
+                     {.kind = "fail-stop", .wait = 100ms, .machine = 0}};
+  EventCounts reached = run_seeds(scenario, 5);
+  EXPECT_EQ(reached["store-failing"], 5);
+  EXPECT_EQ(reached["worker-blocked"], 5);
+  EXPECT_EQ(reached["no-room"], 0);
+}
+
 TEST(Story, AReplicaIsMadeAgainAfterTwoDiskFaults) {
   EXPECT_FALSE(run_seed(70777941, /*tracing=*/false).violation.has_value());
 }
