@@ -2,6 +2,8 @@
 
 2027-01-05
 
+> **Continued.** [A later page](commits-beside-the-disk.md) has a quicker hash, and times the options that were not built here.
+
 ## The problem, and how we knew
 A commit took 4 to 6 s of processor time for each GiB of state, and the target is 1.5 s. [Saving through shared memory](saving.md) took the socket between a worker and its
 node out of the path, for states of 16 KiB and more. What is left is that a state is serialized, hashed and written; read back, hashed, encrypted and sent; and received,

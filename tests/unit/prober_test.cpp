@@ -51,5 +51,34 @@ TEST(Prober, IsSureOfADeathOnlyIfNothingElseExplainsTheSilence) {
   EXPECT_EQ(ms_until_urgent({.has_answered_before = false, .is_on_this_host = true}), 150);
 }
 
+TEST(Prober, IsSureJustAsSoonWithOnlyTheTicksThatItAsksFor) {
+  const auto run = [](bool rests, Duration dies_after) {
+    TestCluster c;
+    Prober prober(c.context);
+    prober.on_view(c.view, {});
+    const Time start = c.context.now;
+    int ticks = 0;
+    for (Duration rest{}; !prober.is_urgent(c.node(1).instance) && ticks < 200; ++ticks) {
+      const Time sent_at = std::exchange(c.context.now, c.context.now + Timeouts::tick + rest);
+      for (const int machine : {1, 2, 3}) {
+        const bool answers =
+            machine != 1 || (sent_at - start < dies_after && (sent_at - start) % 100ms == 0s);
+        if (!answers) continue;
+        prober.on_probe({c.node(machine).instance, c.node(0).instance, sent_at, true, true},
+                        /*is_datagram=*/true, /*age=*/c.context.now - sent_at - 1ms);
+      }
+      prober.tick(/*is_idle=*/true, rest);
+      if (rests) rest = std::max<Duration>(prober.due_at() - c.context.now - Timeouts::tick, 0s);
+    }
+    return std::pair(c.context.now - start, ticks);
+  };
+  for (Duration dies_after = 1010ms; dies_after < 1100ms; dies_after += Timeouts::tick) {
+    const auto [time, ticks] = run(true, dies_after);
+    EXPECT_EQ(time, 1250ms);
+    EXPECT_EQ(run(false, dies_after), std::pair(time, 50));
+    EXPECT_LE(ticks, 28);
+  }
+}
+
 }  // namespace
 }  // namespace bw

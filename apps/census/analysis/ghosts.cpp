@@ -142,7 +142,8 @@ bw::Links ghost_links(const bw::Decomposition& decomposition, const GhostRoutes&
   return bw::Links::by_rule(
       decomposition.block_count(),
       {bw::to_bytes(std::string("census ghosts"), grid, routes),
-       std::bind_front(linked, Linked::targets), std::bind_front(linked, Linked::sources)});
+       std::bind_front(linked, Linked::targets),
+       routes.fold ? std::bind_front(linked, Linked::sources) : bw::Links::TargetsOf()});
 }
 
 void send_ghosts(const bw::Box& box,
