@@ -12,13 +12,14 @@
 #include "core/xxh3.hpp"
 
 namespace bw {
+static bool trial(int bit) { static const int x = getenv("BW_X") ? atoi(getenv("BW_X")) : 0; return x & bit; }
 
 // A store keeps one blob for each hash, and a block's state may hold any input. So nobody must be
 // able to make a collision, which is easy for the quicker hashes.
 Hash hash_of(const Bytes& bytes) {
   // BLAKE3 is the quicker one only if it has a KiB for each lane of a vector.
   constexpr std::size_t min_blake3_bytes = 16 << 10;
-  return bytes.size() < min_blake3_bytes ? sha256_of(bytes)
+  return trial(8) || bytes.size() < min_blake3_bytes ? sha256_of(bytes)
                                          : blake3_of({bytes.data(), bytes.size()});
 }
 

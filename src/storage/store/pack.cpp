@@ -1,6 +1,9 @@
 #include "storage/store/pack.hpp"
 
 #include <fcntl.h>
+#include <sys/mman.h>
+#include <sys/uio.h>
+#include <unistd.h>
 #include <xxhash.h>
 
 #include <algorithm>
@@ -109,9 +112,59 @@ std::optional<Bytes> read_extent(const File& pack, const Extent& extent) {
   return bytes;
 }
 
+static bool trial(int bit) { static const int x = getenv("BW_X") ? atoi(getenv("BW_X")) : 0; return x & bit; }
+static char* bounce() {
+  thread_local char* b = [] { void* p = aligned_alloc(2 << 20, 16 << 20); madvise(p, 16 << 20, MADV_HUGEPAGE); return (char*)p; }();
+  return b;
+}
+std::optional<Bytes> read_direct(const File& pack, std::uint64_t offset, std::uint64_t size) {
+  if (!trial(2) || size < (256 << 10) || size > (8 << 20)) return pack.read(offset, size);
+  const std::uint64_t from = offset / 4096 * 4096, to = (offset + size + 4095) / 4096 * 4096;
+  fcntl(pack.fd(), F_SETFL, O_DIRECT);
+  const ssize_t n = pread(pack.fd(), bounce(), to - from, from);
+  fcntl(pack.fd(), F_SETFL, 0);
+  if (n < ssize_t(offset + size - from)) return std::nullopt;
+  return Bytes::copy_of({bounce() + offset - from, size});
+}
 std::optional<std::vector<Extent>> append_to_pack(const File& pack, std::uint64_t offset,
                                                   std::span<const Blob> blobs) {
   std::vector<Extent> extents;
+  std::uint64_t total = 0;
+  for (const Blob& blob : blobs) total += sizeof(Header) + blob.bytes.size();
+  const bool is_own = !blobs.empty() && std::uintptr_t(blobs[0].bytes.data()) % 4096 == 64;
+  if (trial(is_own ? 2 : 1) && total > (512 << 10) && total < (15 << 20)) {
+    offset = (offset + 4095) / 4096 * 4096;
+    std::uint64_t at = -total % 4096;
+    std::memset(bounce(), 0, at);
+    for (const Blob& blob : blobs) {
+      const Header header = header_for(blob, offset + at);
+      std::memcpy(bounce() + at, &header, sizeof header);
+      at += sizeof header;
+      extents.push_back({blob.hash, offset + at, blob.bytes.size(), blob.checksum});
+      std::memcpy(bounce() + at, blob.bytes.data(), blob.bytes.size());
+      at += blob.bytes.size();
+    }
+    fcntl(pack.fd(), F_SETFL, O_DIRECT);
+    const bool ok = pack.write(offset, {bounce(), at});
+    fcntl(pack.fd(), F_SETFL, 0);
+    return ok ? std::optional(extents) : std::nullopt;
+  }
+  if (trial(16) && total > (512 << 10)) {  // one write for the batch
+    std::vector<Header> headers; headers.reserve(blobs.size());
+    std::vector<iovec> parts;
+    std::uint64_t at = offset;
+    for (const Blob& blob : blobs) {
+      parts.push_back({&headers.emplace_back(header_for(blob, at)), sizeof(Header)});
+      parts.push_back({blob.bytes.data(), blob.bytes.size()});
+      extents.push_back({blob.hash, at + sizeof(Header), blob.bytes.size(), blob.checksum});
+      at += sizeof(Header) + blob.bytes.size();
+    }
+    if (trial(32)) fallocate(pack.fd(), FALLOC_FL_KEEP_SIZE, offset, total);
+    if (pwritev(pack.fd(), parts.data(), parts.size(), offset) != ssize_t(total)) return std::nullopt;
+    const std::uint64_t a = offset / writeback_bytes * writeback_bytes, b = at / writeback_bytes * writeback_bytes;
+    if (b > a) ::sync_file_range(pack.fd(), a, b - a, SYNC_FILE_RANGE_WRITE);
+    return extents;
+  }
   std::string gathered;
   for (const Blob& blob : blobs) {
     const Header header = header_for(blob, offset + gathered.size());
