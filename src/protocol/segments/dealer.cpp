@@ -242,16 +242,19 @@ std::optional<MachineId> Dealer::find_hung_reader(const ClusterSnapshot& cluster
     if (deal && deal->check_through && deal->check_through != heartbeat.slide.checked_through)
       awaited.insert(machine);
   }
+  const auto is_awaited = [&](const Capacity& one) { return awaited.contains(one.machine); };
+  if (std::ranges::all_of(capacities(cluster, cluster.view, cluster.record.health, {}), is_awaited))
+    return std::nullopt;  // No other machine could take the work.
   for (const LongCall& call :
        find_long_calls(samples, cluster.record.health, cluster.standings, cluster.now)) {
-    if (!awaited.contains(call.machine) || !call.is_outlier ||
-        Seconds(call.callback.seconds) < patience)
-      continue;
-    // The comparison itself counts as a call in the first uncommitted window, and may be long.
-    const auto window = static_cast<std::int64_t>(call.callback.site.round.value) - 1;
-    if (window <= committed_windows(cluster.record) || window >= table_.frontier()) continue;
-    const SegmentTable::Segment& segment = std::prev(table_.segments().upper_bound(window))->second;
-    if (segment.attempts.front().machine != call.machine) return call.machine;
+    // The comparison itself may be long. It looks like the loading of the first uncommitted window.
+    const CallSite& site = call.callback.site;
+    const bool may_compare = site.step == CallSite::loading &&
+                             site.round == round_of_window(committed_windows(cluster.record));
+    if (awaited.contains(call.machine) && call.is_outlier &&
+        Seconds(call.callback.seconds) > patience && site.round <= Round(table_.frontier()) &&
+        !may_compare)
+      return call.machine;
   }
   return std::nullopt;
 }
@@ -266,7 +269,7 @@ std::optional<EpochChange> Dealer::evict_slow_machines(const ClusterSnapshot& cl
   EpochChange change(cluster.record);
   change.kind = EpochChange::Kind::move;
   if (hung) {
-    change.evict(*hung, "hangs in a window that another machine has finished");
+    change.evict(*hung, "hangs in a window that is already finished");
     return change;
   }
   const std::vector<Capacity> best = capacities(cluster, cluster.view, cluster.record.health, {});
