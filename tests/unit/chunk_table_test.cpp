@@ -197,6 +197,16 @@ TEST_F(ChunkTableTest, ChunksOfWindowsThatWentElsewhereLeaveTheBacklog) {
     EXPECT_EQ(add_to_backlog(chunk, {.last_window = 6, .is_distant = true}), chunk < 6);
 }
 
+TEST_F(ChunkTableTest, AHintAfterTheLastReadIsTooLateUntilARecovery) {
+  ASSERT_TRUE(load(0));
+  EXPECT_FALSE(table.comes_too_late(entry(0), {.is_distant = true}));
+  table.release(entry(0), 10, {10, false});
+  EXPECT_TRUE(table.comes_too_late(entry(0), {.is_distant = true}));
+  EXPECT_FALSE(table.comes_too_late(entry(0), {}));
+  table.on_epoch(1);
+  EXPECT_FALSE(table.comes_too_late(entry(0), {.is_distant = true}));
+}
+
 TEST_F(ChunkTableTest, TheIndexIsBounded) {
   load(-1);
   for (std::size_t chunk = 0; chunk < 2 * ChunkTable::max_entries; ++chunk) entry(chunk);

@@ -185,6 +185,7 @@ ChunkCache::State ChunkCache::want(const Chunk& chunk, Lifetime lifetime, bool q
   const Lock lock(shared_.monitor);
   Entry* entry = shared_.table.find_or_add(key_of(chunk));
   if (entry == nullptr) return State::absent;
+  if (shared_.table.comes_too_late(*entry, lifetime)) return entry->state();
   shared_.table.want(*entry, lifetime);
   if (queue && (entry->state() == State::absent || entry->state() == State::deferred)) {
     shared_.table.set_state(*entry, State::queued);

@@ -246,6 +246,10 @@ void ChunkTable::want(Entry& entry, Lifetime lifetime) {
   requeue(entry);
 }
 
+bool ChunkTable::comes_too_late(const Entry& entry, Lifetime lifetime) const {
+  return lifetime.is_distant && entry.is_finished_ && entry.finished_in_epoch_ == epoch_;
+}
+
 void ChunkTable::release(Entry& entry, std::int64_t cells, Demand demand) {
   entry.released_cells_ += cells;
   if (entry.released_cells_ < demand.cells) return;

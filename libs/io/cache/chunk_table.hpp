@@ -160,6 +160,9 @@ class ChunkTable {
   void unpin(Entry& entry);
   // A block is about to read the chunk.
   void want(Entry& entry, Lifetime lifetime);
+  // Whether this is a hint that comes only after the blocks have finished with the chunk. They do
+  // not wait for the worker that looks ahead.
+  bool comes_too_late(const Entry& entry, Lifetime lifetime) const;
   // Once the released cells meet the demand the chunk is finished, and the first to be evicted.
   void release(Entry& entry, std::int64_t cells, Demand demand);
   // Chunks of windows that every worker has long left count as finished, since after a recovery
