@@ -54,9 +54,10 @@ SIZES = dict(real=Size([50, 2041, 4320], 25_000 / WORKERS, 30, 60, 1500),
 def make_plan(options: argparse.Namespace) -> Plan:
     size, workers = SIZES[options.size], options.machines * options.processes
     days = options.days or DAYS * workers // WORKERS
+    shape = [options.levels or size.shape[0], *size.shape[1:]]
     with tempfile.TemporaryDirectory(dir=SCRATCH) as folder:
         subprocess.run([BLOCKWORK, "secret", secret := Path(folder, "secret")], check=True, capture_output=True)
-        return Plan(size.shape, days, max(round(days * FLOOR_SHARE / options.machines), WRITTEN_DAYS), options.servers,
+        return Plan(shape, days, max(round(days * FLOOR_SHARE / options.machines), WRITTEN_DAYS), options.servers,
                     (options.mb_s or size.worker_mb_s * workers) * 1e6, options.machines, options.processes,
                     size.worker_mb * options.processes, size.notice_s, secret.read_text())
 
@@ -196,6 +197,7 @@ def parse_options(words: tuple[str, ...]) -> argparse.Namespace:
     parser.add_argument("--machines", type=int, default=16, help="a multiple of 8")
     parser.add_argument("--processes", type=int, default=1)
     parser.add_argument("--days", type=int)
+    parser.add_argument("--levels", type=int)
     parser.add_argument("--mb-s", type=float, help="of all servers together")
     parser.add_argument("--servers", type=lambda text: text.split(","), default=["127.0.0.1:7072"],
                         help="HOST:PORT,... for scale/spot_server.py")

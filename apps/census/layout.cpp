@@ -13,6 +13,8 @@ namespace {
 
 // A window is one snapshot, unless that would be too little work for the tasks that it takes.
 constexpr std::int64_t min_window_cells = 1 << 21;
+// A store may take a quarter of a minute to send a worker so many cells.
+constexpr std::int64_t max_remote_cells_per_worker = 1 << 28;
 
 constexpr std::int64_t batch_cells_per_worker = 1 << 21;
 constexpr std::int64_t deep_batch_cells_per_worker = 1 << 25;
@@ -45,6 +47,7 @@ class Chooser {
     Portion portion = wanted_window();
     portion.levels = request_.batch_levels.value_or(fewest_levels(block_levels));
     portion.windows = std::min(cores_, divide_up(window_count(portion), resources_.machines));
+    if (source_.is_remote()) share_long_windows(portion);
     shrink_to_whole_chunks(portion);
     const Portion unsplit = portion;
     if (!request_.window_snapshots) {
@@ -154,6 +157,15 @@ class Chooser {
     };
     const bool splits = std::ranges::any_of(edges_along(grid_, depth_axis), is_inside_chunk);
     return splits ? block_levels : std::min(chunk_[depth_axis], block_levels);
+  }
+
+  // The commit lags some windows behind each worker, and all of those are fetched again if the
+  // machines go. See journal/32-years-at-full-size.md.
+  void share_long_windows(Portion& portion) const {
+    const std::int64_t cells = portion.snapshots() * per_snapshot(cells_);
+    while (cells * portion.windows > max_remote_cells_per_worker * cores_ &&
+           halve(portion.windows, 1))
+      continue;
   }
 
   // None of this makes a chunk be read twice. Workers share windows, and then machines do.
