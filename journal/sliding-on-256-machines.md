@@ -48,7 +48,7 @@ But window 47 was accepted only after 3.7 s.
 | Ticks and relays. | At 1 ms the simulator accepts all 250 windows within 0.7 s of the first, although each of its steps waits for a callback. |
 | The network. | Not measured, and what is left. Each seam has 7 MB, and 250 of them set out at once, on new connections, through tunnels that share a busy core. The simulator's curve is like the real one at a latency of 100 ms. |
 
-The next run should note when each first seam is sent and received. A smaller seam is the likeliest remedy.
+The next run should note when each first seam is sent and received. A smaller seam is the likeliest remedy. ([That guess was wrong.](a-windows-way.md))
 
 The analysis ends late because 251 machines work, so 1,024 windows need a fifth turn. The median machine had done its work 7.0 s after the start, and the last after 8.8.
 Teams should shorten that turn, but one machine that we looked at then had 25 to 33% system time and hardly computed. The dealer takes a team to cost 0.1 s, which seems far too little on new paths. We have not changed that.
