@@ -9,6 +9,8 @@ A job that slides has no scan for offsets either, so all of its CSV or [Parquet]
 All figures are from four cores of a very busy host. The machines, the disk and the object store (versitygw) shared them, so the processor times say more than the others.
 
 ## Joining pieces in a bucket
+[Other machines now do this](parts-by-errand.md), since a store of several servers was slow at it too.
+
 Each part of an upload but the last needs 5 MiB. A snapshot's rows are 1.1 MB of Parquet, or 4.4 MB of CSV.
 
 | option | verdict |

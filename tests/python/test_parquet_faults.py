@@ -188,21 +188,28 @@ def test_failing_requests_cost_only_time(jobs, s3):
     assert s3.counts()["lose_reply"] > 0
 
 
-def test_a_part_that_comes_after_the_end_changes_nothing(jobs, s3, monkeypatch):
+@contextlib.contextmanager
+def holding_the_first(s3, monkeypatch, is_wanted):
+    """Gives a list that gets the first such request, which does not reach the server."""
     late, has_ended = [], threading.Event()
 
-    def hold_the_first(request):
-        if late or "partNumber=1&" not in request.target:
+    def hold(request):
+        if late or not is_wanted(request):
             return request.send()
         late.append(request)
         has_ended.wait()
         return 504, {}, b""
 
-    with hooked(s3, monkeypatch, hold_the_first):
+    with hooked(s3, monkeypatch, hold):
         try:
-            (writing := Writing(jobs, s3)).start().check()
+            yield late
         finally:
             has_ended.set()
+
+
+def test_a_part_that_comes_after_the_end_changes_nothing(jobs, s3, monkeypatch):
+    with holding_the_first(s3, monkeypatch, lambda request: "partNumber=1&" in request.target) as late:
+        (writing := Writing(jobs, s3)).start().check()
     with contextlib.suppress(ConnectionError):  # The server may hang up before it has the body.
         assert late[0].send()[0] == 404
     writing.check()
@@ -210,22 +217,19 @@ def test_a_part_that_comes_after_the_end_changes_nothing(jobs, s3, monkeypatch):
 
 @pytest.mark.parametrize("ending, target", [("csv", "/attempt-"), ("parquet", "/table.parquet?")])
 def test_a_dead_writers_request_to_complete_an_upload_comes_too_late(jobs, s3, monkeypatch, ending, target):
-    late, has_ended = [], threading.Event()
+    targets = []
 
-    def hold_the_first(request):
-        if late or request.method != "POST" or "uploadId" not in request.target or target not in request.target:
-            return request.send()
-        late.append(request)
-        has_ended.wait()
-        return 504, {}, b""
+    def completes(request):
+        targets.append(request.target)
+        return request.method == "POST" and "uploadId" in request.target and target in request.target
 
-    with hooked(s3, monkeypatch, hold_the_first):
-        try:
-            writing = Writing(jobs, s3, ending).start()
-            wait_until(lambda: late, "the request")
-            (writer := writing.writer()).kill()
-            writing.check(without=writer)
-        finally:
-            has_ended.set()
+    with holding_the_first(s3, monkeypatch, completes) as late:
+        writing = Writing(jobs, s3, ending).start()
+        wait_until(lambda: late, "the request")
+        (writer := writing.writer()).kill()
+        writing.check(without=writer)
     s3.request("DELETE", writing.path)  # or the server would take the request for a repetition of the successor's
-    assert late[0].send()[0] == 404 and writing.is_absent()
+    status = late[0].send()[0]
+    # This server revives an aborted upload if a part is still arriving, and a CSV's range has only that one part.
+    may_be_revived = ending == "csv" and targets.count(late[0].target.replace("?", "?partNumber=1&")) > 1
+    assert (status == 404 or may_be_revived) and writing.is_absent()

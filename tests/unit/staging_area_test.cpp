@@ -405,6 +405,39 @@ TEST_P(Staging, ADamagedOrMissingPieceIsNeverPublished) {
   }
 }
 
+TEST(ChecksumErrands, SpareTheWriterOnlyTheChunksThatAnotherMachineConfirms) {
+  const auto harm = [](const fs::path& folder) {
+    for (const auto& entry : fs::recursive_directory_iterator(folder)) {
+      if (!entry.path().parent_path().filename().native().starts_with("pieces-")) continue;
+      const fs::file_time_type time = fs::last_write_time(entry);
+      std::fstream(entry.path()).seekp(100) << "harm";
+      fs::last_write_time(entry, time);
+    }
+  };
+  enum class Case : std::uint8_t { damaged, damaged_and_unanswered, confirmed };
+  for (const Case one : {Case::damaged, Case::damaged_and_unanswered, Case::confirmed}) {
+    const storage_rig::Scratch dir;
+    const fs::path path = dir / "out.zarr";
+    const Launcher launcher(path);
+    auto& giver = dynamic_cast<detail::GivesErrands&>(launcher.output());
+    const auto ask = [&](const Bytes& errand, std::uint64_t) -> std::optional<Bytes> {
+      if (one == Case::damaged_and_unanswered) return std::nullopt;
+      Bytes result = giver.run_errand(errand);
+      harm(path.parent_path());  // which the writer would notice if it read the chunk too
+      return result;
+    };
+    giver.set_runners({[] { return true; }, ask});
+    const std::vector<Bytes> log = launcher.emit();
+    if (one != Case::confirmed) harm(path.parent_path());
+    const auto publish = [&] { launcher.write(log)->publish(); };
+    if (one == Case::confirmed) {
+      EXPECT_NO_THROW(publish());
+    } else {
+      EXPECT_THAT(publish, ThrowsMessage<JobFailed>(HasSubstr("damaged")));
+    }
+  }
+}
+
 TEST_P(Staging, AFilesNameTellsWhichPieceOfTheLogItIs) {
   const Launcher launcher(path);
   launcher.emit(Epoch(1));

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include <blockwork/detail/errands.hpp>
 #include <blockwork/io/table.hpp>
 #include <numeric>
 
@@ -15,12 +16,18 @@ namespace {
 constexpr std::array rows_of_windows{40'000, 3, 0, 2'100'000, 1, 40'000, 131'072};
 constexpr int all_rows = std::accumulate(rows_of_windows.begin(), rows_of_windows.end(), 0);
 
-void write_rising_numbers(const std::string& path) {
+void write_rising_numbers(const std::string& path, std::atomic<int>* errands = nullptr) {
   const auto table = TableFile::make(path, "row");
   table->add_column({"number", DataType::int32});
   table->check_for({});
   table->prepare({"job", "m0", 1});
   table->on_run(RunId(1), {1});
+  auto& giver = dynamic_cast<detail::GivesErrands&>(*table);
+  const auto ask = [&](const Bytes& errand, std::uint64_t) {
+    ++*errands;
+    return giver.run_errand(errand);
+  };
+  giver.set_runners({[&] { return errands != nullptr; }, ask});
   table->begin_attempt("attempt-1");
   const auto writer = table->open("attempt-1");
   for (int next = 0; const int count : rows_of_windows) {
@@ -58,12 +65,12 @@ TEST(UnnumberedRows, ComeOutInOrderInAFolder) {
                         [](const std::string& path) { return read_file(path).value(); });
 }
 
-TEST(UnnumberedRows, OfACsvAreJoinedByTheStore) {
+TEST(UnnumberedRows, OfACsvAreJoinedByErrands) {
   const storage_rig::ObjectStore store;
   if (!store.is_running()) GTEST_SKIP() << "the S3 server needs Go";
-  write_rising_numbers("s3://bucket/out.csv");
-  EXPECT_LT(store.faults().at("bytes_down"),
-            objects::Client().head("s3://bucket/out.csv").value().bytes / 4);
+  std::atomic<int> errands = 0;
+  write_rising_numbers("s3://bucket/out.csv", &errands);
+  EXPECT_EQ(errands, objects::Client().head("s3://bucket/out.csv").value().bytes / (8 << 20));
 }
 
 TEST(UnnumberedRows, ComeOutInOrderInABucket) {

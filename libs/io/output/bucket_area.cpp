@@ -9,6 +9,7 @@
 #include "io/output/bucket_draft.hpp"
 #include "io/output/bucket_late_pieces.hpp"
 #include "io/output/bucket_loan.hpp"
+#include "io/output/bucket_parts.hpp"
 #include "io/output/bucket_settling.hpp"
 #include "io/output/bucket_store.hpp"
 #include "objects/url.hpp"
@@ -36,6 +37,13 @@ class BucketArea final : public StagingArea {
   std::string output_name() const override { return url().substr(url().rfind('/') + 1); }
   std::size_t threads() const override { return requests_at_once; }
   Hash checksum(const Bytes& bytes) const override { return md5_of(bytes); }
+
+  bool has_errands() const override {
+    return destination_.format() == Format::csv || destination_.format() == Format::parquet;
+  }
+  Bytes run_errand(const Bytes& errand) const override {
+    return run_errand_for_part(destination_, errand);
+  }
 
   std::optional<Occupant> occupant() const override {
     std::optional<Occupant> found =

@@ -101,6 +101,14 @@ class FolderArea final : public StagingArea {
   std::size_t threads() const override { return TaskPool::threads_for_a_disk(); }
   Hash checksum(const Bytes& bytes) const override { return checksum_of(bytes.text()).crcs; }
 
+  bool has_errands() const override {
+    return destination_.format() == Format::zarr && marker_name_.starts_with(on_network);
+  }
+  Bytes run_errand(const Bytes& errand) const override {
+    const auto [file, max_bytes] = from_bytes<ChecksumErrand>(errand);
+    return to_bytes(checksum_of(load(file, 0, max_bytes).text()));
+  }
+
   std::optional<Occupant> occupant() const override {
     return occupant_of(destination_, target_, ownership_.owner);
   }

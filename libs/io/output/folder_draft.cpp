@@ -23,6 +23,8 @@ namespace bw::io {
 namespace {
 
 constexpr const char* name_in_attempt = "output.part";
+// A smaller file is read as quickly as another machine is asked.
+constexpr std::uint64_t min_bytes_for_an_errand = 256 << 10;
 
 // Whether `input` is the file or folder `found`, or lies in it, under whatever name.
 bool lies_in(const std::string& input, const struct stat& found) {
@@ -46,6 +48,7 @@ class FolderDraft final : public Draft {
       : destination_(destination), folder_(std::move(folder)), target_(std::move(target)) {}
 
   ~FolderDraft() override {
+    askers_.reset();
     if (!withdraw_draft(folder_) || !release_attempt(destination_, folder_, target_)) return;
     for (const std::string& name : names_in(folder_)) remove_tree(destination_, folder_ / name);
   }
@@ -62,6 +65,9 @@ class FolderDraft final : public Draft {
          (errno == ENOENT && ::link((target_ / key).c_str(), place.c_str()) == 0))) {
       Linked linked{key, part};
       if (part.modified_s != 0) linked.verified = size_and_time(part.size, {part.modified_s, 0});
+      if (linked.verified.empty() && part.size >= min_bytes_for_an_errand &&
+          destination_.runners().are_there())
+        return verify_by_errand(std::move(linked));
       verify(linked);
       const std::lock_guard lock(mutex_);
       return linked_.push_back(std::move(linked));
@@ -131,6 +137,7 @@ class FolderDraft final : public Draft {
  private:
   // Returns the stamp.
   std::string complete() {
+    askers_->wait_for_all();
     TaskPool pool;
     for (Linked& linked : linked_) pool.add([&] { verify(linked); });
     for (const fs::path& dir : directories_) pool.add([&] { sync_directory(destination_, dir); });
@@ -160,6 +167,22 @@ class FolderDraft final : public Draft {
     if (checksum_of(found.text()) == Checksum{linked.part.size, linked.part.hash}) return;
     const bool is_staged = !destination_.area().load(linked.part.file, 0, 1).empty();
     fail_for_bad_part(destination_, linked.part, is_staged ? 1 : 0);
+  }
+
+  // Whatever the other machine does not confirm, complete() reads itself.
+  void verify_by_errand(Linked linked) {
+    const std::lock_guard adding(askers_mutex_);
+    askers_->add([this, linked = std::move(linked)]() mutable {
+      const std::string before = size_and_time(output_ / linked.key);
+      const Part& part = linked.part;
+      const ChecksumErrand errand{folder_.filename() / name_in_attempt / linked.key, part.size + 1};
+      const std::optional<Bytes> found = destination_.runners().ask(to_bytes(errand), part.size);
+      if (found && from_bytes<Checksum>(*found) == Checksum{part.size, part.hash})
+        linked.verified = before;
+      destination_.count_progress();
+      const std::lock_guard lock(mutex_);
+      linked_.push_back(std::move(linked));
+    });
   }
 
   // No folder is made twice: if another writer has taken the store away, this one must fail, since
@@ -239,6 +262,8 @@ class FolderDraft final : public Draft {
   Replacement replacement_{destination_};
   std::string stamp_;  // once it is sealed
   KeptFiles kept_;
+  std::mutex askers_mutex_;
+  std::optional<TaskPool> askers_{std::in_place, 64};  // each only waits for another machine
 
   std::mutex mutex_;  // guards the rest
   bool has_root_ = false;

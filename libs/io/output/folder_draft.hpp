@@ -8,6 +8,12 @@
 
 namespace bw::io {
 
+// Asks another machine for the Checksum of a file in the staging area. See detail/errands.hpp.
+struct ChecksumErrand {
+  std::string file;
+  std::uint64_t max_bytes = 0;
+};
+
 // `folder` is that of an attempt.
 std::unique_ptr<Draft> make_folder_draft(const Destination& destination, fs::path folder,
                                          fs::path target);

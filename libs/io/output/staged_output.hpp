@@ -26,7 +26,10 @@ struct OutputSummary {
 
 // What tables and fields have in common, in every format. `Interface` is Output or derives from it.
 template <class Interface>
-class StagedOutput : public Interface, public detail::Sealed, public Successor {
+class StagedOutput : public Interface,
+                     public detail::Sealed,
+                     public detail::GivesErrands,
+                     public Successor {
  public:
   explicit StagedOutput(const std::string& path) : destination_(path) {
     if (destination_.format() != Format::other) return;
@@ -74,6 +77,14 @@ class StagedOutput : public Interface, public detail::Sealed, public Successor {
       const std::optional<StagedPiece> piece = piece_of_file(file, destination_.context().run);
       return piece && is_garbage(*piece);
     });
+  }
+
+  bool has_errands() const final { return destination_.area().has_errands(); }
+  void set_runners(detail::ErrandRunners runners) final {
+    destination_.set_runners(std::move(runners));
+  }
+  Bytes run_errand(const Bytes& errand) const final {
+    return destination_.area().run_errand(errand);
   }
 
   void begin_attempt(const std::string& name) final { destination_.area().begin_attempt(name); }

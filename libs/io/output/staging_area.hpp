@@ -111,6 +111,10 @@ class StagingArea {
   virtual Hash checksum(const Bytes& bytes) const = 0;  // of a staged part
   virtual std::size_t threads() const = 0;  // that a writer needs to keep the storage busy
 
+  // As those of detail::GivesErrands, once it has been entered.
+  virtual bool has_errands() const = 0;
+  virtual Bytes run_errand(const Bytes& errand) const = 0;
+
   // ---- In a launcher
 
   // Says that this machine sees the area. Throws BadInput if the area cannot be trusted.

@@ -4,7 +4,6 @@
 
 #include <blockwork/errors.hpp>
 
-#include "io/output/bucket_parts.hpp"
 #include "objects/url.hpp"
 
 namespace bw {
@@ -13,15 +12,6 @@ namespace io {
 void TableBase::check_for(const Provenance& provenance) {
   if (columns_.empty()) throw BadInput(fmt::format("the table {} has no columns", path()));
   StagedOutput::check_for(provenance);
-}
-
-bool TableBase::has_errands() const {
-  return destination_.is_in_bucket() &&
-         (destination_.format() == Format::csv || destination_.format() == Format::parquet);
-}
-
-Bytes TableBase::run_errand(const Bytes& errand) const {
-  return run_errand_for_part(destination_, errand);
 }
 
 void TableBase::add_column(Column column) {

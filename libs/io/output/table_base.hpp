@@ -8,7 +8,7 @@
 namespace bw::io {
 
 // What a table has in every format.
-class TableBase : public StagedOutput<TableFile>, public detail::GivesErrands {
+class TableBase : public StagedOutput<TableFile> {
  public:
   using StagedOutput::StagedOutput;
 
@@ -20,12 +20,6 @@ class TableBase : public StagedOutput<TableFile>, public detail::GivesErrands {
   std::int64_t row_count() const final { return row_count_; }
 
   void on_complete(std::int64_t rows) { row_count_ = rows; }
-
-  bool has_errands() const override;
-  void set_runners(detail::ErrandRunners runners) final {
-    destination_.set_runners(std::move(runners));
-  }
-  Bytes run_errand(const Bytes& errand) const override;
 
  protected:
   // In a worker. Rows that go to a RowChunker become messages, which must not depend on the
