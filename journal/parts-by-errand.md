@@ -41,6 +41,15 @@ These are processor seconds of 16 servers on four cores of a busy host, from one
 | MinIO | **errands** | 12.7 | 1,285 |
 | SeaweedFS | the store | 10.1 | 1,744 |
 
+This is `bench/tables.py parquet:bucket`: 275 MB from four machines to versitygw, all on four cores of a busy host. The first row is from the earlier page, so the two were not timed in turn, and other work lies between them.
+
+| seconds: median (worst) of three | launch to table | after the last row | the writer's launcher is busy |
+| --- | --- | --- | --- |
+| joined by the store | 6.9 (7.1) | 1.96 (2.53) | 0.82 |
+| **by errands** | 3.1 (3.5) | 0.29 (0.29) | 0.19 |
+
+With 40 machines and four MinIO servers on those cores, a catalog of 78 MB came 1.1 s after its last row, in one run.
+
 MinIO spreads each object over all of its servers, so a small request is dear: 6 ms of processor time for a HEAD, 12 for an empty PUT or a listing, 27 for a piece and 71 for a part.
 The seven requests with which every machine tried out the bucket came to 46 ms, or 45 s for 980 machines, before the job could begin. So in a large job only the peers now make them. We have not timed that by itself.
 The others still ask for the earlier output, which also opens their paths to the store.
