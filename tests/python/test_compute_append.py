@@ -92,9 +92,8 @@ def test_a_record_that_a_dead_job_had_set_aside_is_not_begun_anew(jobs, script, 
 
 @pytest.mark.parametrize("output", OUTPUTS)
 def test_in_a_bucket(s3, output):
-    for part in record()[:7], record()[7:], record()[:7]:
-        result = append(part, f"s3://bucket/{output}")
-    xr.testing.assert_equal(result, record())
+    for first, end in [(0, 7), (7, None)] * 2:
+        xr.testing.assert_equal(append(record()[first:end], f"s3://bucket/{output}"), record()[:end])
 
 
 @pytest.mark.parametrize("dtype, encoding", [("f8", {}), ("u8", {}), ("i4", {"_FillValue": -2**63})])

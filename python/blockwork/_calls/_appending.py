@@ -162,6 +162,12 @@ def holds_already(earlier: Any, later: Any, dim: Hashable, path: Any) -> bool:
                    "but not all of the new values; select only what is new")
 
 
+def up_to_end_of(part: Any, record: Any, dim: Hashable) -> Any:
+    """The record as it was when that part had just been appended, so that a script's second run is like its first."""
+    all_labels, labels = (one.variables[_name_of_labels(part, dim)].to_index() for one in (record, part))
+    return record.isel({dim: slice(np.flatnonzero(all_labels.isin(labels))[-1] + 1)})
+
+
 def joined(earlier: Any, later: Any, dim: Hashable) -> Any:
     import xarray
 

@@ -41,7 +41,8 @@ def compute(lazy: Any, output: str | os.PathLike | None = None, chunks: Mapping[
         options: run options, such as `machines=3` or `memory="4G"`.
 
     Returns:
-        The same DataArray or Dataset, in memory; or with an `output`, all that it now holds, lazily.
+        The same DataArray or Dataset, in memory; or with an `output`, all that it holds up to the end of this
+        field, lazily.
 
     Example:
         >>> import blockwork as bw, xarray as xr
@@ -82,7 +83,7 @@ def _compute_dataset(dataset: Any, output: Any, chunks: Any, append_dim: Hashabl
         earlier = _appending.earlier_output(output, dataset, append_dim)
         encoding = _appending.encoding_of(earlier, encoding, output)
         if _appending.holds_already(earlier, dataset, append_dim, output):
-            return as_dask(earlier)
+            return _appending.up_to_end_of(dataset, as_dask(earlier), append_dim)
         dataset = _appending.joined(_appending.unpacked_exactly(earlier, dataset, output), dataset, append_dim)
         named = named_chunks(chunks or _appending.chunks_of(earlier), dict(dataset.sizes))
     return Computation(dataset, named, encoding, options, succession).run(output)
