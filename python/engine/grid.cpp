@@ -76,7 +76,8 @@ void bind_links(nb::module_& module) {
   nb::enum_<bw::Neighbors>(module, "Neighbors")
       .value("faces", bw::Neighbors::faces)
       .value("all", bw::Neighbors::all);
-  nb::class_<bw::Links>(module, "Links", "Who may send to whom. Made by a Grid.")
+  nb::class_<bw::Links>(module, "Links", "Who may send to whom. Made by a Grid.",
+                        nb::dynamic_attr())
       .def("__init__",
            [](bw::Links* self, const bw::Decomposition& decomposition,
               const std::vector<Numbers>& targets) {

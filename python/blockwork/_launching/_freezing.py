@@ -79,7 +79,8 @@ class Freezer(cloudpickle.Pickler):
         if self._job is not None and value is self._job.grid:
             return getattr, (self._job, "grid")
         if isinstance(value, _engine.Links):
-            return _links, (value._targets(),)
+            made_from = vars(value).get("made_from")
+            return (Grid.adjacent, made_from) if made_from else (_links, (value._targets(),))
         if type(value).__name__ == "_lru_cache_wrapper" and value.__module__ == "__main__":
             return _cached, (value.__wrapped__, value.cache_parameters())
         if isinstance(value, np.memmap):

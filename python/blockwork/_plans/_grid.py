@@ -146,7 +146,10 @@ class Grid:
 
     def adjacent(self, neighbors: Neighbors = "all", axes: Axes = ()) -> _engine.Links:
         """Links between adjacent blocks, along the given axes only (by default, all of them)."""
-        return _engine.Links.adjacent(self._decomposition, neighbors_named(neighbors), self.axis_numbers(axes))
+        numbers = self.axis_numbers(axes)
+        links = _engine.Links.adjacent(self._decomposition, neighbors_named(neighbors), numbers)
+        vars(links)["made_from"] = self, neighbors, numbers  # so that they travel to a pool as a rule
+        return links
 
     def neighbors(self, block: int, neighbors: Neighbors = "all", axes: Axes = ()) -> dict[tuple[int, ...], int]:
         """The blocks that `adjacent` links one to, by direction: -1, 0 or 1 along each axis.
