@@ -183,6 +183,7 @@ detail::Plan Trace::wrap(const detail::Plan& plan) const {
     tracer.trace(traced.get(), block, Callback::load, [](void*) { return 0; });
     return traced;
   };
+  wrapped.state_object_bytes = 0;
   wrapped.save = [&plan](const void* held, Writer& out) {
     const Traced& traced = *static_cast<const Traced*>(held);
     out(traced.calls, traced.merges);

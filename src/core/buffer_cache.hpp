@@ -32,12 +32,11 @@ class BufferCache {
 
   static Size size_for(std::size_t bytes) {
     if (current_ == nullptr || bytes > largest_bytes) return {bytes, no_shelf};
-    // Eight sizes for each doubling, so that at most an eighth is wasted.
-    const std::size_t header = bytes > small_bytes ? header_bytes : 0;
-    bytes = std::max(bytes - header, header > 0 ? small_bytes + 1 : smallest_bytes);
-    const std::uint32_t shift = std::bit_width(bytes - 1) - 4;
-    const std::size_t eighths = ((bytes - 1) >> shift) + 1;  // from 9 to 16
-    return {(eighths << shift) + header, static_cast<std::uint32_t>(8 * (shift - 3) + eighths - 9)};
+    if (bytes != current_->last_asked_bytes_) {
+      current_->last_asked_bytes_ = bytes;
+      current_->last_size_ = round_up(bytes);
+    }
+    return current_->last_size_;
   }
 
   static void* allocate(Size size) {
@@ -46,7 +45,8 @@ class BufferCache {
     }
     current_->spare_bytes_ -= size.bytes;
     Spare*& top = current_->shelves_[size.shelf];
-    prefetch(top->below);  // after a merge, all of them have left the processor's cache
+    // After a merge, all of them have left the processor's cache.
+    if (top->below != nullptr) prefetch(top->below);
     return std::exchange(top, top->below);
   }
 
@@ -67,6 +67,15 @@ class BufferCache {
     Spare* below;
   };
 
+  // Eight sizes for each doubling, so that at most an eighth is wasted.
+  static Size round_up(std::size_t bytes) {
+    const std::size_t header = bytes > small_bytes ? header_bytes : 0;
+    bytes = std::max(bytes - header, header > 0 ? small_bytes + 1 : smallest_bytes);
+    const std::uint32_t shift = std::bit_width(bytes - 1) - 4;
+    const std::size_t eighths = ((bytes - 1) >> shift) + 1;  // from 9 to 16
+    return {(eighths << shift) + header, static_cast<std::uint32_t>(8 * (shift - 3) + eighths - 9)};
+  }
+
   // Giving a gigabyte back to the kernel takes over 0.1 s, for which a node would be silent. A
   // worker does wait for it, since it may be about to ask for as much again.
   static void free_in_background(void* memory, std::size_t bytes);
@@ -85,6 +94,8 @@ class BufferCache {
 
   std::array<Spare*, no_shelf> shelves_{};
   std::size_t spare_bytes_ = 0;
+  std::size_t last_asked_bytes_ = 0;  // A block mostly sends the same size on all of its links.
+  Size last_size_ = round_up(0);
 };
 
 }  // namespace bw

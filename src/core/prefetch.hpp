@@ -6,20 +6,31 @@
 
 namespace bw {
 
-// Asks for memory that will be wanted soon, and does not wait for it. Any address will do. It is
-// always inlined, since GCC takes a function that only prefetches for one that does nothing.
-[[gnu::always_inline]] inline void prefetch(const void* first, std::size_t bytes = 1) {
+// These ask for memory that will be wanted soon, and do not wait for it. Any address is safe, but
+// a null one costs a walk of the page tables each time. They are always inlined, since GCC takes a
+// function that only prefetches for one that does nothing.
+
+[[gnu::always_inline]] inline void prefetch_lines(std::uintptr_t address, std::size_t bytes) {
   constexpr std::size_t line_bytes = 64;
-  constexpr std::size_t max_bytes = 512;  // from there on, the processor sees it coming
-  bytes = std::min(bytes, max_bytes);
-  // The address is handled as a number, since arithmetic on a null pointer is undefined.
-  const auto address = reinterpret_cast<std::uintptr_t>(first);
-  // NOLINTBEGIN(performance-no-int-to-ptr)
-  for (std::size_t at = 0; at < bytes; at += line_bytes) {
+  for (std::size_t at = 0; at < address % line_bytes + bytes; at += line_bytes) {
+    // NOLINTNEXTLINE(performance-no-int-to-ptr)
     __builtin_prefetch(reinterpret_cast<const void*>(address + at));
   }
-  if (bytes > 1) __builtin_prefetch(reinterpret_cast<const void*>(address + bytes - 1));
-  // NOLINTEND(performance-no-int-to-ptr)
+}
+
+[[gnu::always_inline]] inline void prefetch(const void* first, std::size_t bytes) {
+  constexpr std::size_t max_bytes = 512;  // from there on, the processor sees it coming
+  prefetch_lines(reinterpret_cast<std::uintptr_t>(first), std::min(bytes, max_bytes));
+}
+
+[[gnu::always_inline]] inline void prefetch(const void* address) { __builtin_prefetch(address); }
+
+[[gnu::always_inline]] inline void prefetch_to_write(const void* address) {
+#if defined(__x86_64__)
+  asm volatile("prefetchw (%0)" : : "r"(address));  // The built-in would need -mprfchw for this.
+#else
+  __builtin_prefetch(address, 1);
+#endif
 }
 
 }  // namespace bw

@@ -1,7 +1,7 @@
 #pragma once
 
-// A pattern says which blocks send to which in one round, and what the envelopes mean. Exchanges
-// and the levels of merges are all patterns, so the worker, checkpoints and replay treat them
+// A pattern says which blocks send to which in one round, and what the envelopes mean. The levels
+// of merges and redistributions are all patterns, so the worker, checkpoints and replay treat them
 // alike.
 
 #include <blockwork/detail/plan.hpp>
@@ -33,7 +33,6 @@ void check_envelopes(bool as_expected);
 
 using Patterns = std::vector<std::unique_ptr<const Pattern>>;
 
-Patterns rounds_of(const detail::Exchange& exchange);
 Patterns rounds_of(const detail::Route& route, std::uint32_t block_count);
 Patterns rounds_of(const detail::GroupMerge& merge, const Decomposition& decomposition,
                    const BlockOrder& order);

@@ -196,6 +196,7 @@ bool RoundSequence::walk(RoundSpec& spec, int& fresh_loops) const {
   if (const auto* work = std::get_if<detail::Work>(&step)) {
     spec.local_steps.push_back(
         {work, cursor.iteration(), cursor.window, cursor.place(), cursor.step});
+    spec.may_await_input |= work->awaits_input != nullptr;
     ++cursor.step;
   } else if (const auto* when = std::get_if<detail::When>(&step)) {
     cursor.step = holds(when->holds, when->decider) ? cursor.step + 1 : when->end;
@@ -232,6 +233,11 @@ void RoundSequence::classify(RoundSpec& spec) {
     spec.kind = RoundSpec::Kind::idle;
     return;
   }
+  spec.exchange = std::get_if<detail::Exchange>(&step);
+  if (spec.exchange != nullptr) {
+    spec.kind = RoundSpec::Kind::exchange;
+    return;
+  }
   spec.merge = std::get_if<detail::Merge>(&step);
   const Patterns* rounds = rounds_at(cursor.step);
   if (rounds == nullptr || cursor.level < rounds->size()) {
@@ -249,9 +255,6 @@ void RoundSequence::classify(RoundSpec& spec) {
 
 const Patterns* RoundSequence::rounds_at(std::uint32_t step) {
   if (const auto known = rounds_.find(step); known != rounds_.end()) return &known->second;
-  if (const auto* exchange = std::get_if<detail::Exchange>(&plan_.steps[step])) {
-    return &(rounds_[step] = rounds_of(*exchange));
-  }
   if (const auto* route = std::get_if<detail::Route>(&plan_.steps[step])) {
     return &(rounds_[step] = rounds_of(*route, order_.size()));
   }

@@ -19,6 +19,7 @@ namespace bw {
 // broadcast value.
 struct RoundSpec {
   enum class Kind : std::uint8_t {
+    exchange,   // Each block sends an envelope on each of the links of `exchange`.
     envelopes,  // The blocks exchange envelopes as `pattern` says.
     broadcast,  // The root broadcasts the result of `merge`, and every block waits for it.
     decision,   // The root broadcasts the value of a condition, and every block waits for it.
@@ -40,7 +41,9 @@ struct RoundSpec {
   std::uint64_t place = 0;        // caches cursor.place()
   bool begins_iteration = false;  // whether an iteration of some loop begins in this round
   bool follows_window = false;    // whether a window ended with the previous round
+  bool may_await_input = false;   // in one of the local steps
   Kind kind = Kind::end;
+  const detail::Exchange* exchange = nullptr;
   const detail::Merge* merge = nullptr;
   const Pattern* pattern = nullptr;  // null in a round of envelopes until `merge` has a schedule
   bool ends_step = true;             // false if the next round belongs to the same step

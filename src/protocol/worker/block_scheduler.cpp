@@ -1,14 +1,15 @@
 #include "protocol/worker/block_scheduler.hpp"
 
-#include "core/prefetch.hpp"
-
 namespace bw {
 namespace {
 
 // A worker takes some blocks up to this many rounds ahead while others could run. Going further
 // gains little, and delays a checkpoint, which is taken at the furthest round of any block.
 constexpr std::uint64_t rounds_in_band = 16;
+// Fewer small blocks than this stay in the cache.
+constexpr std::size_t min_blocks_to_line_up = 128;
 
+const std::uint64_t t_band = getenv("T_BAND") ? atoi(getenv("T_BAND")) - 1 : 15;
 }  // namespace
 
 void BlockScheduler::on_epoch(const Decomposition& decomposition) {
@@ -16,6 +17,7 @@ void BlockScheduler::on_epoch(const Decomposition& decomposition) {
   urgent_.clear();
   catching_up_.clear();
   loaded_ = RankQueue(blocks_.size());
+  lined_up_count_ = 0;
   unloaded_.clear();
   far_ahead_.clear();
   waiting_for_turn_.clear();
@@ -29,7 +31,7 @@ void BlockScheduler::on_epoch(const Decomposition& decomposition) {
 
   std::vector<BlockId> ids;
   for (const LocalBlock& block : blocks_.all()) ids.push_back(block.id);
-  for (const BlockId id : morton_order(decomposition, std::move(ids))) {
+  for (const BlockId id : getenv("T_IDS") ? ids : morton_order(decomposition, ids)) {
     by_rank_.push_back(blocks_.find(id));
     by_rank_.back()->rank = by_rank_.size() - 1;
   }
@@ -58,11 +60,8 @@ void BlockScheduler::enqueue(LocalBlock& block, bool is_urgent) {
     const bool is_in_step = block.round < in_step_until_ ||
                             (checkpoint_expected_at_ && block.round >= *checkpoint_expected_at_ &&
                              block.round < *checkpoint_expected_at_ + rounds_in_band);
-    const std::uint64_t depth = is_in_step ? 0 : block.round.value % rounds_in_band;
+    const std::uint64_t depth = is_in_step ? 0 : block.round.value & t_band;
     loaded_.push(block.round.value - depth, block.rank);
-    prefetch(block.data.state.if_in_memory());
-    prefetch(&block.load);
-    prefetch(block.envelopes_to_prefetch().data(), block.envelopes_to_prefetch().size_bytes());
   }
 }
 
@@ -76,12 +75,8 @@ LocalBlock* BlockScheduler::next() {
   } else if (!catching_up_.empty()) {
     block = catching_up_.front();
     catching_up_.pop_front();
-  } else if (!loaded_.empty() && (unloaded_.empty() || blocks_.slowest() >= in_step_until_)) {
-    block = by_rank_[loaded_.pop()];
-    for (const Envelope& envelope : block->envelopes_to_prefetch()) {
-      prefetch(envelope.body.data(), envelope.body.size());
-      prefetch(blocks_.find(envelope.from));
-    }
+  } else if (has_loaded() && (unloaded_.empty() || blocks_.slowest() >= in_step_until_)) {
+    block = next_loaded();
   } else if (!unloaded_.empty()) {
     block = unloaded_.front();
     unloaded_.pop_front();
@@ -90,6 +85,20 @@ LocalBlock* BlockScheduler::next() {
     has_turn_ = block = waiting_for_turn_.extract(waiting_for_turn_.begin()).value().second;
   }
   block->queued = false;
+  return block;
+}
+
+LocalBlock* BlockScheduler::next_loaded() {
+  LocalBlock* block = lined_up_count_ > 0 ? lined_up_[0] : by_rank_[loaded_.pop()];
+  if (lined_up_count_ > 0) {
+    lined_up_ = {lined_up_[1], lined_up_[2]};
+    --lined_up_count_;
+  }
+  static const bool off = getenv("T_NOLINE");
+  if (off || !are_turns_short_ || blocks_.size() < min_blocks_to_line_up) return block;
+  while (lined_up_count_ < lined_up_.size() && !loaded_.empty()) {
+    lined_up_[lined_up_count_++] = by_rank_[loaded_.pop()];
+  }
   return block;
 }
 

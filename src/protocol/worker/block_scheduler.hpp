@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <deque>
 #include <set>
 
@@ -40,9 +41,14 @@ class BlockScheduler {
   // Takes the next block out of the queues. Null if they are all empty.
   LocalBlock* next();
   bool idle() const {
-    return urgent_.empty() && catching_up_.empty() && loaded_.empty() && unloaded_.empty() &&
+    return urgent_.empty() && catching_up_.empty() && !has_loaded() && unloaded_.empty() &&
            waiting_for_turn_.empty();
   }
+
+  // While turns are short, a few blocks of queue 3 are chosen ahead of time, so that their memory
+  // can be prefetched. They are in the order in which they will run.
+  void on_turn(Duration length) { are_turns_short_ = length < std::chrono::microseconds(10); }
+  std::span<LocalBlock* const> lined_up() const { return {lined_up_.data(), lined_up_count_}; }
 
   // For some rounds after this one, no block runs ahead: the earliest round goes first in queue 3,
   // and queue 4 is served before it. In a grid with windows that is so from the start.
@@ -62,6 +68,8 @@ class BlockScheduler {
 
  private:
   void enqueue(LocalBlock& block, bool is_urgent);
+  bool has_loaded() const { return lined_up_count_ > 0 || !loaded_.empty(); }
+  LocalBlock* next_loaded();
   void wake_far_ahead();
 
   BlockTable& blocks_;
@@ -69,6 +77,9 @@ class BlockScheduler {
   std::vector<LocalBlock*> urgent_;
   std::deque<LocalBlock*> catching_up_;
   RankQueue loaded_;
+  std::array<LocalBlock*, 3> lined_up_{};  // the front of that queue
+  std::size_t lined_up_count_ = 0;
+  bool are_turns_short_ = false;
   std::deque<LocalBlock*> unloaded_;
   std::vector<LocalBlock*> far_ahead_;  // empty if `unloaded_` is
   std::set<std::pair<std::uint32_t, LocalBlock*>> waiting_for_turn_;

@@ -1,7 +1,6 @@
 #include "protocol/worker/block_table.hpp"
 
 #include "base/require.hpp"
-#include "core/prefetch.hpp"
 
 namespace bw {
 
@@ -32,18 +31,17 @@ void BlockTable::index_blocks(Round next) {
   unloaded_count_ = std::ranges::count(blocks_, false, &LocalBlock::loaded);
   finished_count_ = std::ranges::count(blocks_, Phase::finished, &LocalBlock::phase);
   by_id_.clear();
-  count_by_round_.clear();
-  slowest_ = next;
+  count_by_round_ = ByRound<std::uint32_t>(next);
   if (blocks_.empty()) return;
 
   first_ = blocks_.front().id;
   by_id_.resize(blocks_.back().id.value - first_.value + 1);
-  slowest_ = std::ranges::min_element(blocks_, {}, &LocalBlock::round)->round;
+  count_by_round_ =
+      ByRound<std::uint32_t>(std::ranges::min_element(blocks_, {}, &LocalBlock::round)->round);
   for (LocalBlock& block : blocks_) {
     by_id_[block.id.value - first_.value] = &block;
-    const std::size_t lead = block.round.value - slowest_.value;
-    if (lead >= count_by_round_.size()) count_by_round_.resize(lead + 1);
-    ++count_by_round_[lead];
+    while (count_by_round_.end() <= block.round) count_by_round_.push_back(0);
+    ++count_by_round_[block.round];
   }
 }
 
@@ -55,21 +53,11 @@ void BlockTable::mark_loaded(LocalBlock& block) {
 
 void BlockTable::advance(LocalBlock& block) {
   BW_REQUIRE(block.phase == Phase::sent);
-  const std::size_t lead = block.round.value - slowest_.value;
-  if (lead + 1 == count_by_round_.size()) count_by_round_.push_back(0);
-  --count_by_round_[lead];
-  ++count_by_round_[lead + 1];
-  if (count_by_round_.front() == 0) {
-    count_by_round_.pop_front();
-    slowest_ = slowest_ + 1;
-  }
+  --count_by_round_[block.round];
   block.round = block.round + 1;
-  // The block is likely to send to those that it has just heard from.
-  for (const Envelope& envelope : block.envelopes_to_prefetch()) {
-    if (const LocalBlock* partner = find(envelope.from)) {
-      prefetch(partner->mailbox.room_for(block.round, partner->round), sizeof envelope);
-    }
-  }
+  if (block.round == count_by_round_.end()) count_by_round_.push_back(0);
+  ++count_by_round_[block.round];
+  if (count_by_round_[slowest()] == 0) count_by_round_.pop_front();
   block.phase = Phase::ready;
   block.mailbox.turn_to(block.round);
 }

@@ -1,8 +1,7 @@
 #pragma once
 
-#include <deque>
-
 #include "layout/placement.hpp"
+#include "protocol/plan/by_round.hpp"
 #include "protocol/worker/local_block.hpp"
 
 namespace bw {
@@ -22,6 +21,7 @@ class BlockTable {
   std::span<LocalBlock> all() { return blocks_; }  // by rising id
   std::span<const LocalBlock> all() const { return blocks_; }
   std::size_t size() const { return blocks_.size(); }
+  std::size_t index_of(const LocalBlock& block) const { return &block - blocks_.data(); }
   // Null if the block is on another worker.
   LocalBlock* find(BlockId block) const {
     const std::uint32_t offset = block.value - first_.value;
@@ -37,7 +37,7 @@ class BlockTable {
   std::size_t finished_count() const { return finished_count_; }
   bool all_finished() const { return finished_count_ == blocks_.size(); }
   // The earliest round that any block is in.
-  Round slowest() const { return slowest_; }
+  Round slowest() const { return count_by_round_.first(); }
 
   // A block in the form in which a checkpoint has it, and the size of that. Both run the job's own
   // code, which may throw. A spilled state is decoded only if the block also has partial values.
@@ -53,8 +53,7 @@ class BlockTable {
   std::vector<LocalBlock*> by_id_;  // indexed from `first_`
   std::size_t unloaded_count_ = 0;
   std::size_t finished_count_ = 0;
-  Round slowest_;
-  std::deque<std::uint32_t> count_by_round_;  // indexed from `slowest_`
+  ByRound<std::uint32_t> count_by_round_;  // from the slowest block's round on
 };
 
 }  // namespace bw

@@ -1,7 +1,5 @@
 #pragma once
 
-#include <algorithm>
-
 #include "protocol/plan/block_state.hpp"
 #include "protocol/worker/mailbox.hpp"
 #include "protocol/worker/steady_cost.hpp"
@@ -35,19 +33,16 @@ struct alignas(64) LocalBlock {
   BlockId id;
   std::uint32_t rank = 0;  // its place in Morton order among the blocks of its worker
   BlockLoad load;
+  std::vector<Bytes> spent;     // belongs to Exchanger
   bool is_catching_up = false;  // it was restored on a worker whose other blocks were under way
   Bytes saved;                  // its state from the last commit, until that is decoded
   std::unique_ptr<SpilledBytes> spilled_saved;  // takes the place of `saved` when memory is short
 
   bool loaded() const { return phase > Phase::unloaded; }
-  bool has_its_envelopes() const { return mailbox.current().size() >= expected; }
-
-  // The envelopes whose senders and bodies are worth prefetching. A small block spends most of its
-  // turn waiting for memory, so each stage of the turn prefetches what the next will touch.
-  std::span<const Envelope> envelopes_to_prefetch() const {
-    constexpr std::size_t max_envelopes = 32;
-    const std::span<const Envelope> envelopes = mailbox.current();
-    return envelopes.first(std::min(envelopes.size(), max_envelopes));
+  bool has_its_envelopes() const { return mailbox.count(round) >= expected; }
+  // Whether it waits for the envelopes of that round, and they have all come.
+  bool has_all_it_awaits_of(Round of) const {
+    return has_its_envelopes() && round == of && phase == Phase::sent;
   }
 };
 

@@ -77,6 +77,7 @@ void RoundWorker::on_epoch(std::shared_ptr<const View> view) {
   });
   if (gains_a_block || blocks_.size() != blocks_before) load_meter_.on_other_blocks();
   merge_sampler_.on_epoch();
+  exchanger_.on_epoch();
   preconnector_.on_epoch();
 
   if (!keeps_a_block) execution_.reset();

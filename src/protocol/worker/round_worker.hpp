@@ -51,13 +51,15 @@ class RoundWorker {
   MergeSampler merge_sampler_{env_, blocks_};
   std::optional<Execution> execution_;  // empty while the worker has no blocks
   Router router_{env_, blocks_, scheduler_, execution_};
+  Exchanger exchanger_{env_.plan, blocks_, scheduler_, execution_, router_};
   Preconnector preconnector_{env_, blocks_};
   StateReceiver receiver_{env_, blocks_, scheduler_, execution_};
   CheckpointWriter checkpoints_{env_, blocks_, execution_, sender_};
   ProgressReporter reporter_{env_,    blocks_,      scheduler_,  execution_,    spiller_,
                              router_, checkpoints_, load_meter_, merge_sampler_};
-  BlockRunner runner_{env_,         blocks_,     scheduler_,     execution_, router_,  receiver_,
-                      checkpoints_, load_meter_, merge_sampler_, emitter_,   spiller_, reporter_};
+  BlockRunner runner_{env_,       blocks_,   scheduler_,   execution_,  router_,
+                      exchanger_, receiver_, checkpoints_, load_meter_, merge_sampler_,
+                      emitter_,   spiller_,  reporter_};
 };
 
 }  // namespace bw

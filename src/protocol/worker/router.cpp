@@ -25,18 +25,18 @@ void Router::deliver(LocalBlock& block, Envelope&& envelope) {
   // Only a replay that took another way than the first run can send to a round that is over.
   if (envelope.round < block.round)
     return execution_->replay.invalidate(Event::envelope_unexpected);
-  const bool is_current = envelope.round == block.round;
+  const Round round = envelope.round;
   block.mailbox.put(std::move(envelope), block.round);
-  if (is_current && block.phase == LocalBlock::Phase::sent && block.has_its_envelopes()) {
-    scheduler_.resume(block);
-  }
+  if (block.has_all_it_awaits_of(round)) scheduler_.resume(block);
 }
 
 void Router::send_batches() {
   for (auto& [worker, batch] : outgoing_) {
-    if (worker.machine != env_.self.machine) execution_->replay.on_sent(batch);
     env_.host.throttle(is_throttled(batch.last_round()));
-    send(worker, std::move(batch));
+    const bool is_logged = worker.machine != env_.self.machine;
+    send(worker, is_logged ? batch : std::move(batch));
+    if (is_logged)
+      execution_->replay.on_sent(batch);  // afterwards, so that the peer does not wait for it
   }
   outgoing_.clear();
 }
