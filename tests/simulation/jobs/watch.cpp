@@ -112,6 +112,7 @@ void wrap(detail::Slide& slide, std::uint32_t step, Watcher show) {
 
 void watch(detail::Plan& plan, World& world, Duration cost) {
   const Watcher show{world, cost};
+  plan.state_object_bytes = 0;
   plan.load = [show, load = plan.load](const Block& block) {
     show({Kind::load, 0, block, nullptr});
     return load(block);
