@@ -33,6 +33,24 @@ TEST_F(Scheduling, UrgentBlocksGoFirstAndThoseThatWaitForATurnGoLast) {
   EXPECT_EQ(run_order(), (std::vector{3, 1, 2, 0}));
 }
 
+TEST_F(Scheduling, BlocksThatAreLinedUpRunOnceAndInThatOrder) {
+  const Job<int> many(RunOptions{}, Grid{.blocks = 200});
+  blocks.on_epoch({{{{BlockId(0), BlockId(200)}, env.self, Epoch(2)}}}, env.self, Epoch(1),
+                  Round(1), LocalBlock::Phase::ready);
+  scheduler.on_epoch(many.decomposition());
+  for (int id = 0; id < 200; ++id) {
+    const bool is_short = id < 100 || id >= 150;
+    scheduler.on_turn(is_short ? Duration() : Timeouts::slow_callback);
+    scheduler.wake(block(id));
+    ASSERT_FALSE(scheduler.idle());
+    ASSERT_EQ(scheduler.next(), &block(id));
+    ASSERT_EQ(scheduler.lined_up().empty(), id == 199 || (id >= 102 && id < 150));
+    int expected = id;
+    for (const LocalBlock* coming : scheduler.lined_up()) ASSERT_EQ(coming, &block(++expected));
+  }
+  EXPECT_TRUE(scheduler.idle());
+}
+
 TEST_F(Scheduling, TurnsGoByPositionAndLastUntilTheNextBlockIsChosen) {
   load_all();
   scheduler.take_turn(block(0), 7);

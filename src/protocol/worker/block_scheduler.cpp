@@ -9,7 +9,6 @@ constexpr std::uint64_t rounds_in_band = 16;
 // Fewer small blocks than this stay in the cache.
 constexpr std::size_t min_blocks_to_line_up = 128;
 
-const std::uint64_t t_band = getenv("T_BAND") ? atoi(getenv("T_BAND")) - 1 : 15;
 }  // namespace
 
 void BlockScheduler::on_epoch(const Decomposition& decomposition) {
@@ -31,7 +30,7 @@ void BlockScheduler::on_epoch(const Decomposition& decomposition) {
 
   std::vector<BlockId> ids;
   for (const LocalBlock& block : blocks_.all()) ids.push_back(block.id);
-  for (const BlockId id : getenv("T_IDS") ? ids : morton_order(decomposition, ids)) {
+  for (const BlockId id : morton_order(decomposition, std::move(ids))) {
     by_rank_.push_back(blocks_.find(id));
     by_rank_.back()->rank = by_rank_.size() - 1;
   }
@@ -60,7 +59,7 @@ void BlockScheduler::enqueue(LocalBlock& block, bool is_urgent) {
     const bool is_in_step = block.round < in_step_until_ ||
                             (checkpoint_expected_at_ && block.round >= *checkpoint_expected_at_ &&
                              block.round < *checkpoint_expected_at_ + rounds_in_band);
-    const std::uint64_t depth = is_in_step ? 0 : block.round.value & t_band;
+    const std::uint64_t depth = is_in_step ? 0 : block.round.value % rounds_in_band;
     loaded_.push(block.round.value - depth, block.rank);
   }
 }
@@ -94,8 +93,7 @@ LocalBlock* BlockScheduler::next_loaded() {
     lined_up_ = {lined_up_[1], lined_up_[2]};
     --lined_up_count_;
   }
-  static const bool off = getenv("T_NOLINE");
-  if (off || !are_turns_short_ || blocks_.size() < min_blocks_to_line_up) return block;
+  if (!are_turns_short_ || blocks_.size() < min_blocks_to_line_up) return block;
   while (lined_up_count_ < lined_up_.size() && !loaded_.empty()) {
     lined_up_[lined_up_count_++] = by_rank_[loaded_.pop()];
   }

@@ -2,31 +2,9 @@
 
 #include <algorithm>
 
-#include "core/prefetch.hpp"
-
 namespace bw {
-namespace {
 
 using Link = LinkTable::Link;
-
-// The engine does not know the type of a state, but most keep their data in vectors. So two words
-// in a row that could be the ends of a small array are taken for that. A wrong guess costs only a
-// useless prefetch.
-void prefetch_arrays_of(const void* state, std::size_t state_bytes) {
-  constexpr std::size_t max_state_bytes = 128;
-  constexpr std::size_t max_array_bytes = 16 << 10;
-  static const std::size_t max_prefetched_bytes =
-      getenv("T_STATE") ? atoi(getenv("T_STATE")) : 1024;
-  std::array<std::uintptr_t, 2> ends{};
-  const std::size_t bytes = std::min(state_bytes, max_state_bytes);
-  for (std::size_t at = 0; at + sizeof ends <= bytes; at += sizeof ends[0]) {
-    std::memcpy(&ends, static_cast<const std::byte*>(state) + at, sizeof ends);
-    if (ends[1] - ends[0] > max_array_bytes || ends[0] < UINT32_MAX) continue;
-    prefetch_lines(ends[0], std::min(ends[1] - ends[0], max_prefetched_bytes));
-  }
-}
-
-}  // namespace
 
 void Exchanger::on_epoch() {
   tables_.clear();
@@ -103,67 +81,28 @@ void Exchanger::receive(LocalBlock& block, const RoundSpec& spec) {
   }
   const std::span<Envelope> inbox(inbox_.data(), end);
   execution_->executor.read_inbox(block, spec, inbox);
-  static const bool keeps = !getenv("T_NOKEEP");
-  const RoundSequence& sequence = *execution_->sequence;
-  if (keeps && sequence.has(block.round + 1) && sequence.at(block.round + 1).merge != nullptr &&
-      !spec.cursor.iterations.empty() && !scheduler_.lined_up().empty()) {
-    for (std::size_t i = inbox.size(); i-- > 0;) {
-      if (links[i].index != LinkTable::on_another_worker && !inbox[i].body.empty() &&
-          inbox[i].body.size() <= 512)
-        block.spent.push_back(std::move(inbox[i].body));
-    }
+  if (!scheduler_.lined_up().empty() && !spec.cursor.iterations.empty() && precedes_merge(block)) {
+    keep_buffers(block, links);
   }
   // In this order, the answer on each link gets the buffer of what came on it.
   while (end != inbox_.data()) (--end)->body = {};
 }
 
-void Exchanger::prefetch_for_coming_turns() const {
-  const std::span<LocalBlock* const> coming = scheduler_.lined_up();
-  if (coming.empty() || latest_ == nullptr) return;
+bool Exchanger::precedes_merge(const LocalBlock& block) const {
+  const RoundSequence& sequence = *execution_->sequence;
+  return sequence.has(block.round + 1) && sequence.at(block.round + 1).merge != nullptr;
+}
 
-  const LocalBlock& next = *coming[0];
-  for (const Mailbox::Place& place : next.mailbox.places(next.round)) {
-    if (!place.body.empty())
-      prefetch_lines(reinterpret_cast<std::uintptr_t>(place.body.data()) - 16,
-                     std::min<std::size_t>(place.body.size() + 16, 512));
+// By the end of a merge, all spare buffers have left the cache. Those that stay with their block
+// until it sends again can be prefetched with it.
+void Exchanger::keep_buffers(LocalBlock& block, std::span<const Link> links) {
+  constexpr std::size_t max_kept_bytes = 512;
+  for (std::size_t link = links.size(); link-- > 0;) {
+    Bytes& body = inbox_[link].body;
+    // A body from another worker would keep its whole frame alive.
+    if (links[link].index == LinkTable::on_another_worker) continue;
+    if (!body.empty() && body.size() <= max_kept_bytes) block.spent.push_back(std::move(body));
   }
-  for (const Envelope& envelope : next.mailbox.current()) {
-    prefetch(envelope.body.data(), envelope.body.size());
-  }
-  for (const Bytes& body : next.spent) prefetch(body.data() - 16, body.size() + 16);
-  if (const void* state = next.data.state.if_in_memory()) prefetch_arrays_of(state, state_bytes_);
-  static const bool partners = !getenv("T_NOPARTNERS");
-  if (partners)
-    for (const Link& link : latest_->links(blocks_.index_of(next))) {
-      if (link.index == LinkTable::on_another_worker) continue;
-      const auto theirs = blocks_.all()[link.index].mailbox.places(next.round + 1);
-      if (link.place < theirs.size()) prefetch(&theirs[link.place]);
-    }
-
-  if (coming.size() < 2) return;
-  const LocalBlock& second = *coming[1];
-  const auto places = second.mailbox.places(second.round);
-  prefetch(places.data(), places.size_bytes());
-  if (!second.mailbox.current().empty()) prefetch(second.mailbox.current().data());
-  if (!second.spent.empty()) prefetch(second.spent.data(), second.spent.size() * sizeof(Bytes));
-  if (const void* state = second.data.state.if_in_memory()) prefetch(state, state_bytes_);
-  if (partners)
-    for (const Link& link : latest_->links(blocks_.index_of(second))) {
-      if (link.index != LinkTable::on_another_worker) prefetch(&blocks_.all()[link.index]);
-    }
-  if (const RoundSequence& sequence = *execution_->sequence;
-      sequence.has(second.round + 1) && sequence.at(second.round + 1).merge != nullptr &&
-      second.data.partial_values.capacity() > 0) {
-    prefetch(second.data.partial_values.data());
-    prefetch(second.spent.data(), second.spent.capacity() * sizeof(Bytes));
-  }
-
-  if (coming.size() < 3) return;
-  const LocalBlock& third = *coming[2];
-  const std::span<const Link> links = latest_->links(blocks_.index_of(third));
-  prefetch(&third, sizeof third);
-  prefetch(links.data(), links.size_bytes());
-  prefetch(latest_->targets(blocks_.index_of(third)).data());
 }
 
 }  // namespace bw

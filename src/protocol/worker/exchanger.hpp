@@ -40,7 +40,14 @@ class Exchanger {
     return *(latest_ = by_step_[step]);
   }
   void compile(const RoundSpec& spec);
+  void keep_buffers(LocalBlock& block, std::span<const LinkTable::Link> links);
+  bool precedes_merge(const LocalBlock& block) const;
   void spread_outbox(std::span<const BlockId> targets, std::span<const LinkTable::Link> links);
+
+  // The stages of prefetching, for the third block in line, the second and the first.
+  void prefetch_block(const LocalBlock& block) const;
+  void prefetch_lists(const LocalBlock& block) const;
+  void prefetch_data(const LocalBlock& block) const;
 
   const std::size_t state_bytes_;
   BlockTable& blocks_;

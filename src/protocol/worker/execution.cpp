@@ -30,8 +30,7 @@ void Execution::rewind_sequence(const LocalBlock& block, Round slowest) {
 
 void Execution::trim_history(Round slowest) {
   if (!sequence) return;
-  static const bool off = getenv("T_HISTORY");
-  sequence->forget_before(off ? std::min(slowest, env_.committed() + 1) : slowest);
+  sequence->forget_before(slowest);
   const Round earliest = replay.covers(env_.committed()) ? env_.committed() + 1 : slowest;
   const std::size_t bytes = replay.bytes() + broadcasts.bytes() + sequence->bytes_from(earliest);
   const bool has_room =

@@ -33,7 +33,7 @@ struct alignas(64) LocalBlock {
   BlockId id;
   std::uint32_t rank = 0;  // its place in Morton order among the blocks of its worker
   BlockLoad load;
-  std::vector<Bytes> spent;     // belongs to Exchanger
+  std::vector<Bytes> spent;     // belongs to Exchanger: buffers that it keeps through a merge
   bool is_catching_up = false;  // it was restored on a worker whose other blocks were under way
   Bytes saved;                  // its state from the last commit, until that is decoded
   std::unique_ptr<SpilledBytes> spilled_saved;  // takes the place of `saved` when memory is short

@@ -16,8 +16,6 @@ class SocketPace {
   void on_used() { was_used_ = true; }
 
   bool is_due(Clock::time_point now) {
-    static const bool off = getenv("T_NOPACE");
-    if (off) return true;
     if (std::exchange(was_used_, false)) quiet_from_ = now + quiet_after;
     if (now >= quiet_from_ && now < looked_at_ + quiet_interval) return false;
     looked_at_ = now;

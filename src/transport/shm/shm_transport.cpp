@@ -64,8 +64,7 @@ class ShmTransport::Sender final : public Connection {
 
  private:
   std::byte* reserve(std::size_t bytes) override {
-    static const bool off = getenv("T_NODIRECT");
-    if (off || !queue_.empty() || bytes > step_bytes) return nullptr;
+    if (!queue_.empty() || bytes > step_bytes) return nullptr;
     const std::span<std::byte> room = ring_.room(bytes);
     return room.size() == bytes ? room.data() : nullptr;
   }
@@ -73,8 +72,7 @@ class ShmTransport::Sender final : public Connection {
   void send_reserved(std::size_t bytes, Flush when) override {
     ring_.append(bytes);
     if (!std::exchange(is_batching_, true)) transport_.batching_.push_back(this);
-    static const bool off = getenv("T_NODEFER");
-    if (off || when == Flush::now) transport_.flush();
+    if (when == Flush::now) transport_.flush();
   }
 
   ShmTransport& transport_;
