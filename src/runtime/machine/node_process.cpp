@@ -10,6 +10,7 @@
 
 #include "protocol/node.hpp"
 #include "runtime/machine/blob_checker.hpp"
+#include "runtime/machine/errand_runner.hpp"
 #include "runtime/machine/event_log.hpp"
 #include "runtime/machine/greeter.hpp"
 #include "runtime/machine/heap.hpp"
@@ -55,10 +56,7 @@ class NodeProcess final : public NodeHost {
         lasting_setup_(job.lasting),
         orphaned_stores_(job.lasting.reads_orphaned_stores ? open_orphaned_stores(post())
                                                            : nullptr),
-        probes_(job.secret, self_.instance, bound_endpoint(listening.get()),
-                [this](const Probe& probe) {
-                  asio::post(io_, [this, probe] { node_.on_probe(probe); });
-                }),
+        probes_(job.secret, self_.instance, bound_endpoint(listening.get())),
         transport_(
             io_, job.secret, gauge_[0], node_name(self_.address), std::move(listening),
             [this](const Bytes& body) { receive(from_bytes<NodeMessage>(body)); },
@@ -72,14 +70,15 @@ class NodeProcess final : public NodeHost {
                     node_.on_worker_lost(crash);
                   }}),
         node_(job.plan, job.settings, self_, machine.is_bootstrap_node, *this),
-        fault_triggers_(job.fault_triggers) {
+        fault_triggers_(job.fault_triggers),
+        errands_(job.plan) {
     if (job.joining.greets_on >= 0) greeter_.emplace(io_, gauge_[0], job, self_.address);
   }
 
   void run(const Joining& joining) {
     note(Event::node_started, node_name(self_.address));
     node_.start(joining.record, joining.peer);
-    schedule_tick();
+    schedule_tick(Timeouts::tick);
     if (has_own_launcher_) listen_to_launcher();
     io_.run();
   }
@@ -101,6 +100,7 @@ class NodeProcess final : public NodeHost {
     probes_.send(tcp_endpoint(node.host, node.port), probe);
   }
   void set_idle(bool is_idle) override { probes_.set_idle(is_idle); }
+  void tick_soon() override { ticker_.cancel(); }  // which runs its handler
   std::uint64_t take_arrived_bytes() override { return gauge_[0].take_arrived_bytes(); }
   Congestion take_measured_congestion() override { return gauge_[0].take_measured(); }
   void allow_for(Congestion congestion) override { gauge_[0].allow_for(congestion); }
@@ -162,8 +162,17 @@ class NodeProcess final : public NodeHost {
     });
   }
 
+  void run_errand(const ErrandWanted& wanted) {
+    errands_.run(wanted, [this, to = wanted.reply_to, serial = wanted.serial](auto result) {
+      asio::post(io_, [this, to, done = ErrandDone{self_.address, serial, std::move(result)}] {
+        send(to, Lane::bulk, done);
+      });
+    });
+  }
+
   // A blob that does not match its checksum counts as one that the sender does not have.
   void receive(NodeMessage message) {
+    if (const auto* wanted = std::get_if<ErrandWanted>(&message)) return run_errand(*wanted);
     const auto* given = std::get_if<BlobGiven>(&message);
     if (given == nullptr || !given->blob) return node_.on_message(std::move(message));
     Blob blob{given->hash, *given->blob, given->checksum};
@@ -176,17 +185,19 @@ class NodeProcess final : public NodeHost {
     });
   }
 
-  void schedule_tick() {
-    ticker_.expires_after(Timeouts::tick);
-    ticker_.async_wait([this](const asio::error_code&) {
+  void schedule_tick(Duration wait) {
+    ticker_.expires_after(wait);
+    ticker_.async_wait([this, rest = wait - Timeouts::tick](const asio::error_code&) {
+      for (const ProbeSocket::Arrival& one : probes_.take_arrivals())
+        node_.on_probe(one.probe, Clock::now() - one.at);
       handle_stop_request();
       if (memory_.is_filling_up()) malloc_trim(0);  // Free the buffers that checkpoints have used.
-      workers_.tick();
-      node_.tick();
+      workers_.tick(rest);
+      const Duration next_wait = node_.tick();
       pass_on_record();
       pass_on_output();
       if (greeter_) greeter_->tick(node_.record());
-      schedule_tick();
+      schedule_tick(next_wait);
     });
   }
 
@@ -269,6 +280,7 @@ class NodeProcess final : public NodeHost {
   std::optional<Clock::time_point> leave_at_;
   Node node_;
   std::span<const FaultTrigger> fault_triggers_;
+  ErrandRunner errands_;
 };
 
 void prepare_process() {
