@@ -25,12 +25,4 @@ namespace bw {
 
 [[gnu::always_inline]] inline void prefetch(const void* address) { __builtin_prefetch(address); }
 
-[[gnu::always_inline]] inline void prefetch_to_write(const void* address) {
-#if defined(__x86_64__)
-  asm volatile("prefetchw (%0)" : : "r"(address));  // The built-in would need -mprfchw for this.
-#else
-  __builtin_prefetch(address, 1);
-#endif
-}
-
 }  // namespace bw

@@ -6,7 +6,6 @@ namespace bw {
 namespace {
 
 constexpr std::uint32_t min_large_bytes = 2048;
-constexpr std::size_t first_packed_bytes = 1500;  // so that a small batch is not copied as it grows
 
 struct Header {
   Round round;
@@ -31,7 +30,6 @@ void EnvelopeBatch::add(Envelope&& envelope) {
   const Header header{envelope.round, envelope.from, envelope.to, envelope.step,
                       is_large ? min_large_bytes : size};
   last_round_ = std::max(last_round_, envelope.round);
-  if (packed_.empty()) packed_ = Bytes(first_packed_bytes).slice(0, 0);
   std::byte* room = packed_.extend(sizeof header + padded(size));
   std::memcpy(room, &header, sizeof header);
   room = std::copy_n(envelope.body.data(), size, room + sizeof header);

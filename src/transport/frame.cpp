@@ -79,7 +79,6 @@ FrameParser::FrameParser() : FrameParser(physical_memory_bytes()) {}
 
 void FrameParser::feed(std::span<const std::byte> bytes, const OnBody& on_body) {
   while (!bytes.empty()) {
-    if (length_filled_ == 0 && take_whole(bytes, on_body)) continue;
     if (length_filled_ < length_.size()) {
       length_filled_ += take_into(std::span(length_).subspan(length_filled_), bytes);
       if (length_filled_ < length_.size()) return;
@@ -93,19 +92,6 @@ void FrameParser::feed(std::span<const std::byte> bytes, const OnBody& on_body) 
     }
     filled(take_into(rest_of_body(), bytes), on_body);
   }
-}
-
-// The short way for a frame that has arrived in one piece. Returns false if it has not.
-bool FrameParser::take_whole(std::span<const std::byte>& bytes, const OnBody& on_body) const {
-  FrameLength length = 0;
-  if (bytes.size() < sizeof length) return false;
-  std::memcpy(&length, bytes.data(), sizeof length);
-  if (length > bytes.size() - sizeof length || length > max_body_bytes_) return false;
-  bytes = bytes.subspan(sizeof length);
-  const Bytes body(length);
-  take_into({body.data(), body.size()}, bytes);
-  on_body(body);
-  return true;
 }
 
 void FrameParser::filled(std::size_t count, const OnBody& on_body) {

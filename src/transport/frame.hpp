@@ -80,8 +80,6 @@ class FrameParser {
   void filled(std::size_t count, const OnBody& on_body);
 
  private:
-  bool take_whole(std::span<const std::byte>& bytes, const OnBody& on_body) const;
-
   std::uint64_t max_body_bytes_;
   std::array<std::byte, sizeof(FrameLength)> length_{};
   std::size_t length_filled_ = 0;  // the whole length field, once the body has begun

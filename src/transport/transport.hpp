@@ -42,25 +42,8 @@ class Connection {
   virtual void send(Frame frame, Flush when) = 0;
   virtual std::uint64_t queued_bytes() const = 0;
 
-  // Serializes a small message straight into the transport's own memory, if that has room, and
-  // otherwise sends it at once as a frame.
-  [[gnu::flatten]] void send_message(const auto& message, Flush when) {
-    Writer measure;
-    measure(message);
-    const FrameLength length = measure.size();
-    std::byte* room = reserve(sizeof length + length);
-    if (room == nullptr) return send(make_frame(message), Flush::now);
-    std::memcpy(room, &length, sizeof length);
-    Writer(room + sizeof length)(message);
-    send_reserved(sizeof length + length, when);
-  }
-
   // Whether to keep only a little in flight, because many connections share one slow link.
   virtual void throttle(bool /*on*/) {}
-
- private:
-  virtual std::byte* reserve(std::size_t /*bytes*/) { return nullptr; }
-  virtual void send_reserved(std::size_t /*bytes*/, Flush /*when*/) {}
 };
 
 class Transport {

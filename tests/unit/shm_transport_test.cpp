@@ -42,10 +42,7 @@ class Peer {
 
   void send(std::uint16_t to, std::size_t bytes) {
     const std::uint32_t serial = sent_[to]++;
-    const Message message{slot_, serial, body_of(serial, bytes)};
-    // The three ways of sending take turns, since they must keep their order among each other.
-    if (serial % 3 == 0) return connections[to]->send(make_frame(message), Flush::now);
-    connections[to]->send_message(message, serial % 3 == 1 ? Flush::now : Flush::batched);
+    connections[to]->send(make_frame(Message{slot_, serial, body_of(serial, bytes)}), Flush::now);
   }
 
   // A wake-up that is lost makes the test hang, since this has no deadline to speak of.

@@ -32,11 +32,9 @@ void Router::deliver(LocalBlock& block, Envelope&& envelope) {
 
 void Router::send_batches() {
   for (auto& [worker, batch] : outgoing_) {
+    if (worker.machine != env_.self.machine) execution_->replay.on_sent(batch);
     env_.host.throttle(is_throttled(batch.last_round()));
-    const bool is_logged = worker.machine != env_.self.machine;
-    send(worker, is_logged ? batch : std::move(batch));
-    if (is_logged)
-      execution_->replay.on_sent(batch);  // afterwards, so that the peer does not wait for it
+    send(worker, std::move(batch));
   }
   outgoing_.clear();
 }

@@ -61,19 +61,6 @@ void Heap::on_turn(Clock::time_point now) {
   BufferCache::free_spares(min_large_spare_bytes);
 }
 
-void Heap::on_log_size(std::uint64_t bytes) {
-  if (bytes < longest_log_bytes_ + huge_page_bytes / 4 || pages_ == Pages::undecided) return;
-  const std::uint64_t growth = bytes - std::exchange(longest_log_bytes_, bytes);
-  const std::uint64_t ahead =
-      std::clamp<std::uint64_t>(4 * growth, 2 * huge_page_bytes, 8 * huge_page_bytes);
-  try {
-    if (!prefaulter_) prefaulter_.emplace();
-    prefaulter_->request({next_huge_page(end_of_use()), ahead});
-  } catch (const std::system_error&) {
-    longest_log_bytes_ = INT64_MAX;  // No thread is to be had.
-  }
-}
-
 void Heap::shrink() {
   if (std::exchange(pages_, Pages::small) == Pages::huge)
     madvise(begin_, advised_ - begin_, MADV_NOHUGEPAGE);

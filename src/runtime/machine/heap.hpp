@@ -3,9 +3,7 @@
 // Tunes how a worker's heap gets memory from the system. See journal/worker-speed.md.
 
 #include <blockwork/ids.hpp>
-#include <optional>
 
-#include "runtime/machine/prefaulter.hpp"
 #include "runtime/system.hpp"
 
 namespace bw {
@@ -23,9 +21,6 @@ class Heap {
   // job ever more of them would lie unused, and keep the free memory around them from being joined.
   void on_turn(Clock::time_point now);
 
-  // While the replay log grows, has the pages for it faulted in ahead of time, by another thread.
-  void on_log_size(std::uint64_t bytes);
-
   // Gives the free pages back to the system. The heap stays in small pages from then on, since a
   // huge one takes up all its memory however little of it is in use.
   void shrink();
@@ -38,8 +33,6 @@ class Heap {
   Clock::time_point began_at_ = Clock::now();
   Clock::time_point spares_freed_at_ = began_at_;
   Pages pages_ = Pages::undecided;
-  std::uint64_t longest_log_bytes_ = 0;
-  std::optional<Prefaulter> prefaulter_;
 };
 
 // For a node, through whose heap every replica passes. It makes malloc keep a part of the machine's

@@ -10,7 +10,6 @@
 #include <span>
 
 #include "base/require.hpp"
-#include "core/prefetch.hpp"
 
 namespace bw {
 
@@ -27,9 +26,10 @@ struct Ring {
   RingHeader* header = nullptr;
   std::span<std::byte> buffer;  // its size is a power of two
 
-  // The buffer from `offset` bytes after the origin on, up to `max_bytes` or to its end.
-  std::span<std::byte> at(std::uint64_t offset, std::uint64_t max_bytes) const {
-    const std::span<std::byte> rest = buffer.subspan(offset & (buffer.size() - 1));
+  // The buffer from `position` on, up to `max_bytes` or to its end, whichever comes first.
+  std::span<std::byte> at(std::uint64_t position, std::uint64_t max_bytes) const {
+    const std::uint64_t origin = header->origin.load(std::memory_order_relaxed);
+    const std::span<std::byte> rest = buffer.subspan((position - origin) & (buffer.size() - 1));
     return rest.first(std::min<std::uint64_t>(rest.size(), max_bytes));
   }
 };
@@ -44,25 +44,11 @@ class RingWriter {
     const bool is_far_in = written_ - origin_ >= rewind_after_bytes;
     if (is_far_in || free_bytes() < max_bytes) read_ = ring_.header->read.load();
     if (is_far_in && read_ == written_) rewind();
-    return ring_.at(written_ - origin_, std::min(free_bytes(), max_bytes));
+    return ring_.at(written_, std::min(free_bytes(), max_bytes));
   }
 
   // Hands the first `bytes` of the last room() to the reader.
   void publish(std::uint64_t bytes) { ring_.header->written.store(written_ += bytes); }
-
-  // The same in two steps, so that the cache misses of many rings overlap. The second must be
-  // followed by a sequentially consistent fence before the writer asks whether the reader sleeps.
-  void append(std::uint64_t bytes) { written_ += bytes; }
-  void publish_appended() const {
-    ring_.header->written.store(written_, std::memory_order_release);
-  }
-
-  // Takes the lines that the next frame will need from the reader's cache, without waiting for
-  // them.
-  void prefetch_room() const {
-    const std::span<std::byte> next = ring_.at(written_ - origin_, 256);
-    for (std::size_t at = 64; at < next.size(); at += 64) prefetch_to_write(&next[at]);
-  }
 
   void set_wants_room(bool wants) const { ring_.header->writer_wants_room.store(wants); }
 
@@ -91,16 +77,7 @@ class RingReader {
     const std::uint64_t unread = ring_.header->written.load() - read_;
     if (unread == 0) return {};
     BW_REQUIRE(unread <= ring_.buffer.size());
-    const std::uint64_t origin = ring_.header->origin.load(std::memory_order_relaxed);
-    return ring_.at(read_ - origin, std::min(unread, max_bytes));
-  }
-
-  // Whether peek() would return anything. That is then on its way from the writer's cache.
-  bool prefetch_unread() const {
-    const std::span<const std::byte> bytes = peek(2048);
-    if (!bytes.empty())
-      prefetch_lines(reinterpret_cast<std::uintptr_t>(bytes.data()), bytes.size());
-    return !bytes.empty();
+    return ring_.at(read_, std::min(unread, max_bytes));
   }
 
   // Gives the first `bytes` of the last peek() back to the writer.

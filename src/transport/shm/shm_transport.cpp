@@ -20,10 +20,7 @@ class ShmTransport::Sender final : public Connection {
   Sender(ShmTransport& transport, std::uint16_t peer)
       : transport_(transport), peer_(peer), ring_(transport.mesh_.ring(transport.slot_, peer)) {}
   Sender(const Sender&) = delete;
-  ~Sender() override {
-    std::erase(transport_.backlogged_, this);
-    std::erase(transport_.batching_, this);
-  }
+  ~Sender() override { std::erase(transport_.backlogged_, this); }
 
   void send(Frame frame, Flush /*when*/) override {
     queue_.push(std::move(frame));
@@ -55,31 +52,11 @@ class ShmTransport::Sender final : public Connection {
     return queue_.empty();
   }
 
-  void publish_batch() const { ring_.publish_appended(); }
-  void end_batch() {
-    is_batching_ = false;
-    transport_.mesh_.wake(peer_);
-    ring_.prefetch_room();
-  }
-
  private:
-  std::byte* reserve(std::size_t bytes) override {
-    if (!queue_.empty() || bytes > step_bytes) return nullptr;
-    const std::span<std::byte> room = ring_.room(bytes);
-    return room.size() == bytes ? room.data() : nullptr;
-  }
-
-  void send_reserved(std::size_t bytes, Flush when) override {
-    ring_.append(bytes);
-    if (!std::exchange(is_batching_, true)) transport_.batching_.push_back(this);
-    if (when == Flush::now) transport_.flush();
-  }
-
   ShmTransport& transport_;
   std::uint16_t peer_;
   RingWriter ring_;
   FrameQueue queue_;
-  bool is_batching_ = false;
 };
 
 ShmTransport::ShmTransport(asio::io_context& io, const RingMesh& mesh, std::uint16_t slot,
@@ -104,24 +81,11 @@ std::unique_ptr<Connection> ShmTransport::connect(const Destination& to, OnBroke
   return std::make_unique<Sender>(*this, to.port);
 }
 
-void ShmTransport::publish_batches() {
-  for (const Sender* sender : batching_) sender->publish_batch();
-  std::atomic_thread_fence(std::memory_order_seq_cst);
-  for (Sender* sender : batching_) sender->end_batch();
-  batching_.clear();
-}
-
 bool ShmTransport::poll() {
-  flush();
   bool has_moved = false;
-  // A first pass lets the cache misses of all the rings overlap.
-  bool has_news = false;
-  for (const Receiver& receiver : receivers_) has_news |= receiver.ring.prefetch_unread();
-  for (std::uint16_t peer = 0; has_news && peer < mesh_.slots(); ++peer)
-    has_moved |= receive_from(peer);
+  for (std::uint16_t peer = 0; peer < mesh_.slots(); ++peer) has_moved |= receive_from(peer);
   for (Sender* sender : backlogged_) has_moved |= sender->write();
   std::erase_if(backlogged_, [](const Sender* sender) { return sender->end_backlog(); });
-  flush();  // for what the handlers have sent
   return has_moved;
 }
 

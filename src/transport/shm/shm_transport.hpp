@@ -29,11 +29,6 @@ class ShmTransport final : public Transport {
   // Returns whether any bytes moved.
   bool poll();
 
-  // Hands over the batched messages, which otherwise wait for poll().
-  void flush() {
-    if (!batching_.empty()) publish_batches();
-  }
-
   // Sleeps until bytes have moved, the io_context has run a handler, or the deadline has passed.
   void wait_until(std::chrono::steady_clock::time_point deadline);
 
@@ -44,7 +39,6 @@ class ShmTransport final : public Transport {
     FrameParser parser{};
   };
 
-  void publish_batches();
   bool receive_from(std::uint16_t slot);
   void watch_wakeups();
 
@@ -54,9 +48,7 @@ class ShmTransport final : public Transport {
   FrameParser::OnBody on_body_;
   std::vector<Receiver> receivers_;  // by the sender's slot
   std::vector<Sender*> backlogged_;  // those that wait for room in their rings
-  std::vector<Sender*>
-      batching_;  // those that have written messages which their peers cannot see yet
-  std::vector<bool> is_connected_;  // by the receiver's slot
+  std::vector<bool> is_connected_;   // by the receiver's slot
   asio::posix::stream_descriptor wakeups_;
 };
 
