@@ -116,6 +116,8 @@ def test_a_job_of_an_earlier_version_is_refused(jobs, command):
     file = jobs.folder / "job/job.json"
     job = json.loads(file.read_text())
     del job["layout"]  # as in 0.1.0
-    file.write_text(json.dumps(job))
-    refused = blockwork(command, jobs.folder / "job")
-    assert refused.returncode == 2 and "earlier version" in refused.stderr
+    still_earlier = {name: value for name, value in job.items() if name != "position"} | {"ordinal": 0}
+    for earlier in job, still_earlier:
+        file.write_text(json.dumps(earlier))
+        refused = blockwork(command, jobs.folder / "job")
+        assert refused.returncode == 2 and "earlier version" in refused.stderr
