@@ -33,6 +33,13 @@ def make_input(folder, plan):
             files = plan.get("files", 4)
             for part, times in enumerate(np.split(np.arange(snapshots), files)):
                 data.isel(time=times).to_netcdf(folder / name / f"ocean{part:0{len(str(files))}}.nc")
+        elif plan["format"] == "uneven":  # Two late files have other chunks and compression.
+            odd = np.random.default_rng(seed).choice(range(snapshots // 2, snapshots - 1), 2)
+            for day in range(snapshots):
+                storage = {"zlib": True, "shuffle": day in odd,
+                           "chunksizes": (1, 2, 20, 36) if day in odd else (1, 1, 48, 96)}
+                data.isel(time=[day]).to_netcdf(folder / name / f"ocean{day:03}.nc",
+                                                encoding=dict.fromkeys("uv", storage))
         else:
             deflated = {one: {"zlib": True, "chunksizes": (1, 1, 48, 96)} for one in "uv"}
             data.to_netcdf(folder / name / "ocean.nc", encoding=deflated if plan["format"] == "deflated" else {})

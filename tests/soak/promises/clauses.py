@@ -1,6 +1,6 @@
 """More scenes, for the clauses of promises that those of scenes.py leave out.
 
-Usage: clauses.py FOLDER. It runs the scenes of both files.
+Usage: clauses.py FOLDER. It runs the scenes of all files.
 """
 
 import contextlib
@@ -12,7 +12,9 @@ import sys
 import time
 from pathlib import Path
 
+import crowds  # noqa: F401
 import scenes
+import writers  # noqa: F401
 from machines import BLOCKWORK, HUB, send, sh
 from scenes import THREE, read, scene
 

@@ -18,6 +18,9 @@ class LateProxy:
     def count_held(self):
         return len(self._held)
 
+    def senders(self):
+        return {host for host, _, _ in self._held}
+
     def stop_holding(self):
         self._rules.clear()
 

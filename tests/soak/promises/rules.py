@@ -171,6 +171,28 @@ rule("what an output records", [84, 125], lambda it: it.modes == [0o644, 0o640] 
 rule("jobs of one script", [117], lambda it: (it.status, it.overridden, it.followed) == (0, [3, 3], 0) and it.failed,
      overridden=[3, 1], followed=3)
 
+# Of writers.py.
+rule("an interrupted append", [10, 75, 136, 138], lambda it: it.ended and all(
+    in_parts if days is None else days in it.begun and days >= it.confirmed
+    for days, in_parts in zip(it.days, it.in_parts, strict=True)), days=[1, 1, 1], confirmed=1000, ended=False)
+rule("a completed append", [75, 135, 136], lambda it: set(it.statuses) == {0} and it.days == [it.asked] * 3,
+     statuses=[2], days=[None] * 3, asked=1000)
+rule("the rows of an earlier build", [158], lambda it: it.differing == 0, differing=1)
+rule("a catalog in parts", [76, 78, 155], lambda it: set(it.statuses) == {0} and it.found and it.found == it.asked,
+     statuses=[0, 1], found="another")
+rule("a late maker ends", [37, 155], lambda it: it.status in [0, 1, -9], status=None)
+rule("an inner seal", [82, 156], lambda it: set(it.edited) == {2} and all(it.kept) and it.copied == 0,
+     edited=[2, 0], kept=[False], copied=2)
+rule("a damaged draft", [75, 80, 157], lambda it: (it.status, it.found) in [(0, it.asked), (1, it.before)]
+     and (it.resumed, it.finally_found) == (0, it.asked), found="another", finally_found="another", resumed=1)
+
+# Of crowds.py.
+rule("late machines", [35], lambda it: min(it.work) > 0, work=[4, 0])
+rule("the table of late machines", [35, 76], lambda it: set(it.statuses) == {0} and it.is_same, is_same=False)
+rule("a large partition", [39], lambda it: it.goes_on and it.alive == it.larger and it.lineages[0] == it.lineages[1],
+     goes_on=False, alive=["m0"], lineages=[0, 1])
+rule("no forker is left", [72, 162], lambda it: not it.left, left=[1])
+
 # Of named_tests.py.
 rule("a named test", [], lambda it: set(it.outcomes) == {"passed"}, outcomes=["passed", "skipped"])
 rule("an open bug", [], lambda it: False)
