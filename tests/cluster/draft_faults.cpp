@@ -4,6 +4,7 @@
 //   DRAFT_FULL_AT_SYNC=TEXT   a sync fails for a draft that has this text in its first bytes
 //   DRAFT_MAX_BYTES=N         a write fails if it would pass that size
 //   DRAFT_STOP_AT_SYNC=FILE   the first process to sync a draft puts its id there, and stops
+//   DRAFT_STOP_AT_NAME=FILE   likewise the first that is about to give a draft its name
 //   DRAFT_SWAP_IN=FOLDER      that folder or file takes the output's name just before the draft
 //   DRAFT_NO_EXCHANGE=WHEN    a rename takes no flags, as on NFS. With "last", the swap waits for a
 //                             call that will give the draft the name
@@ -68,6 +69,9 @@ int fsync(int fd) {
 }
 
 int renameat2(int from_folder, const char* from, int to_folder, const char* to, unsigned flags) {
+  if (const char* file = std::getenv("DRAFT_STOP_AT_NAME"); file != nullptr && flags != 0) {
+    if (symlink(std::to_string(getpid()).c_str(), file) == 0) raise(SIGSTOP);
+  }
   const char* no_exchange = flags == 0 ? nullptr : std::getenv("DRAFT_NO_EXCHANGE");
   if (no_exchange != nullptr && std::string(no_exchange) == "last") return fail_with(EINVAL);
   if (const char* folder = std::getenv("DRAFT_SWAP_IN"); folder != nullptr) {

@@ -304,6 +304,20 @@ def test_the_labels_and_links_of_another_catalog_are_not_extended(jobs):
     record.assert_refuses("another catalog, which is 'other.csv'", 4, 9)
 
 
+@pytest.mark.parametrize("table, field", FORMATS[:2])
+def test_an_append_that_stalls_after_its_last_check_does_not_cut_a_later_one_back(jobs, table, field):
+    record, stopped = Record(jobs, table, field), jobs.folder / "stopped"
+    record.run(0, 5)
+    late = record.start(0, 7, "--append --failure-timeout 60", f"DRAFT_STOP_AT_NAME={stopped}")
+    wait_until(lambda: os.path.lexists(stopped), "the append to stop")
+    record.run(0, 10)
+    os.kill(late.process.pid, signal.SIGCONT)
+    status = late.wait()
+    record.assert_reaches(10)
+    assert status == 1 and "has changed it since this job began" in late.stderr, late.stderr
+    record.run(0, 12)
+
+
 def test_labels_of_an_earlier_version_of_the_files_are_not_extended(jobs):
     record = Record(jobs)
     record.run(0, 5, "")

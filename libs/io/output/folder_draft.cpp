@@ -6,6 +6,7 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <blockwork/errors.hpp>
 #include <mutex>
 #include <set>
 
@@ -110,6 +111,7 @@ class FolderDraft final : public Draft {
   // A label that is a file gets there first, and the earlier ones go last. They all move by way of
   // the attempt's folder, so a fenced writer moves none.
   void publish() override {
+    if (is_conditional()) withdraw_rivals();
     seal();
     note_expendable(destination_, folder_, stamp_, replacement_);
     const fs::path around = target_.parent_path();
@@ -118,7 +120,7 @@ class FolderDraft final : public Draft {
       destination_.check(::rename((folder_ / label).c_str(), (around / label).c_str()) == 0);
       sync_directory(destination_, around);
     }
-    destination_.has_many_files() ? take_name_of_store() : take_name_of_file();
+    take_name();
     spare_what_is_unchecked();
     destination_.set_stamp(stamp_);
     end_loan(target_);
@@ -135,6 +137,34 @@ class FolderDraft final : public Draft {
   }
 
  private:
+  // Whether it may replace only certain outputs of other jobs, as an append may.
+  bool is_conditional() const {
+    return destination_.succession().replaced_stamp || destination_.succession().check_replaced;
+  }
+
+  // A rename has no condition, and a writer may stall between its check and its rename. So each
+  // marks its attempt, takes away the marked drafts of other jobs, and only then checks. Of two
+  // writers, one thus loses its draft or sees the other's output. The same append is no rival.
+  void withdraw_rivals() const {
+    constexpr std::string_view prefix = "publishing-";
+    const std::string mark = std::string(prefix) + short_hash(destination_.succession().note);
+    const OpenFile marked(destination_, folder_ / mark, O_WRONLY | O_CREAT);
+    for (const fs::path& attempt : attempts_of_all_jobs(target_)) {
+      if (attempt.parent_path().filename() == destination_.name_of_area()) continue;
+      for (const std::string& name : names_in(attempt)) {
+        if (name.starts_with(prefix) && name != mark)
+          destination_.check(withdraw_draft(attempt) || errno == EACCES);  // another account's
+      }
+    }
+  }
+
+  void take_name() try {
+    destination_.has_many_files() ? take_name_of_store() : take_name_of_file();
+  } catch (const JobFailed&) {
+    if (is_conditional() && ::access(output_.c_str(), F_OK) != 0) seal();  // which says why
+    throw;
+  }
+
   // Returns the stamp.
   std::string complete() {
     askers_->wait_for_all();
@@ -277,6 +307,19 @@ class FolderDraft final : public Draft {
 std::unique_ptr<Draft> make_folder_draft(const Destination& destination, fs::path folder,
                                          fs::path target) {
   return std::make_unique<FolderDraft>(destination, std::move(folder), std::move(target));
+}
+
+std::vector<fs::path> attempts_of_all_jobs(const fs::path& target) {
+  const fs::path around = target.parent_path();
+  const std::string ending = short_hash(target.filename().native()) + "-staged";
+  std::vector<fs::path> attempts;
+  for (const std::string& area : names_in(around)) {
+    if (!area.ends_with(ending)) continue;
+    for (const std::string& name : names_in(around / area)) {
+      if (!name.starts_with(pieces_prefix)) attempts.push_back(around / area / name);
+    }
+  }
+  return attempts;
 }
 
 bool withdraw_draft(const fs::path& folder) {

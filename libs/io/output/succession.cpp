@@ -7,6 +7,7 @@
 
 #include "io/output/files.hpp"
 #include "io/output/folder_displaced.hpp"
+#include "io/output/folder_draft.hpp"
 
 namespace bw {
 namespace io {
@@ -31,17 +32,14 @@ bool has_own_note(const Destination& destination) try {
 // just then, a job must not take the vacant name for that of a new output.
 void refuse_if_set_aside(const Destination& destination) {
   if (destination.is_in_bucket()) return;
-  const fs::path around = fs::absolute(behind_links(destination.path())).parent_path();
-  for (const std::string& area : names_in(around)) {
-    if (!area.ends_with(short_hash(destination.area().output_name()) + "-staged")) continue;
-    for (const std::string& attempt : names_in(around / area)) {
-      for (const std::string& name : names_in(around / area / attempt)) {
-        if (!name.starts_with(aside_prefix)) continue;
-        throw BadInput(
-            fmt::format("cannot append to {0}: a job was stopped while it replaced it; put it "
-                        "back: mv '{1}' '{0}'",
-                        destination.path(), (around / area / attempt / name).native()));
-      }
+  const fs::path target = fs::absolute(behind_links(destination.path()));
+  for (const fs::path& attempt : attempts_of_all_jobs(target)) {
+    for (const std::string& name : names_in(attempt)) {
+      if (!name.starts_with(aside_prefix)) continue;
+      throw BadInput(
+          fmt::format("cannot append to {0}: a job was stopped while it replaced it; put it "
+                      "back: mv '{1}' '{0}'",
+                      destination.path(), (attempt / name).native()));
     }
   }
 }
