@@ -156,7 +156,7 @@ def interrupt_appends(it, at):
     assert it.run(BLOCKWORK, "census", *atlas.words(reached), "--processes=1", "--dir", first).status == 0
     # Such a store cannot be opened while it is replaced, and its append has to be resumed before the next.
     in_parts = [bool(at) and name.endswith(".zarr") for name in atlas.names]
-    ways = [way for way in INTERRUPTIONS if not (any(in_parts) and way in ["loss", "stall"])]
+    ways = [way for way in INTERRUPTIONS if not (any(in_parts) and way == "loss")]
     for way in it.random.sample(ways, len(ways)):
         end, further, moment = reached + DAYS_AT_A_TIME, reached + 2 * DAYS_AT_A_TIME, it.random.choice(MOMENTS)
         next_append = [*atlas.appending(further), "--processes=1", "--json"]
@@ -206,11 +206,11 @@ def appends_in_a_bucket(it):
 # ---- Large catalogs
 
 
-def write_noise(it, days):
-    """The words of a census that finds a megabyte of rows in each day."""
+def write_noise(it, days, rows=200):
+    """The words of a census that finds thousands of eddies in each day."""
     from oceans import Ocean
 
-    u, v = np.random.default_rng(it.plan["seed"]).normal(size=(2, days, 1, 200, 250))
+    u, v = np.random.default_rng(it.plan["seed"]).normal(size=(2, days, 1, rows, 250))
     return [Ocean(u, v).write(it.folder / "noise.nc"), *EVERY_CELL, f"--blocks={days},1,1,1"]
 
 
@@ -240,7 +240,7 @@ def true_digest(it, words, suffix):
 def strike_the_makers_of_parts(it, suffix):
     """Four machines write a catalog. Two others then replace it, before or after the stalled ones wake."""
     fleet, others, proxy = it.machines[:4], it.machines[4:], it.cluster.proxy
-    words, name = write_noise(it, 60 if suffix == ".csv" else 240), f"{BUCKET}catalog{suffix}"
+    words, name = write_noise(it, 60, 200 if suffix == ".csv" else 700), f"{BUCKET}catalog{suffix}"
     later_words = [*(word for word in words if word != "--min-cells=1"), "--min-cells=2"]
     true, later_true = (true_digest(it, one, suffix) for one in [words, later_words])
 
