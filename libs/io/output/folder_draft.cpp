@@ -6,6 +6,7 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <blockwork/errors.hpp>
 #include <mutex>
 #include <set>
 
@@ -23,6 +24,8 @@ namespace bw::io {
 namespace {
 
 constexpr const char* name_in_attempt = "output.part";
+// A smaller file is read as quickly as another machine is asked.
+constexpr std::uint64_t min_bytes_for_an_errand = 256 << 10;
 
 // Whether `input` is the file or folder `found`, or lies in it, under whatever name.
 bool lies_in(const std::string& input, const struct stat& found) {
@@ -46,6 +49,7 @@ class FolderDraft final : public Draft {
       : destination_(destination), folder_(std::move(folder)), target_(std::move(target)) {}
 
   ~FolderDraft() override {
+    askers_.reset();
     if (!withdraw_draft(folder_) || !release_attempt(destination_, folder_, target_)) return;
     for (const std::string& name : names_in(folder_)) remove_tree(destination_, folder_ / name);
   }
@@ -62,6 +66,9 @@ class FolderDraft final : public Draft {
          (errno == ENOENT && ::link((target_ / key).c_str(), place.c_str()) == 0))) {
       Linked linked{key, part};
       if (part.modified_s != 0) linked.verified = size_and_time(part.size, {part.modified_s, 0});
+      if (linked.verified.empty() && part.size >= min_bytes_for_an_errand &&
+          destination_.runners().are_there())
+        return verify_by_errand(std::move(linked));
       verify(linked);
       const std::lock_guard lock(mutex_);
       return linked_.push_back(std::move(linked));
@@ -104,6 +111,7 @@ class FolderDraft final : public Draft {
   // A label that is a file gets there first, and the earlier ones go last. They all move by way of
   // the attempt's folder, so a fenced writer moves none.
   void publish() override {
+    if (is_conditional()) withdraw_rivals();
     seal();
     note_expendable(destination_, folder_, stamp_, replacement_);
     const fs::path around = target_.parent_path();
@@ -112,7 +120,7 @@ class FolderDraft final : public Draft {
       destination_.check(::rename((folder_ / label).c_str(), (around / label).c_str()) == 0);
       sync_directory(destination_, around);
     }
-    destination_.has_many_files() ? take_name_of_store() : take_name_of_file();
+    take_name();
     spare_what_is_unchecked();
     destination_.set_stamp(stamp_);
     end_loan(target_);
@@ -129,8 +137,37 @@ class FolderDraft final : public Draft {
   }
 
  private:
+  // Whether it may replace only certain outputs of other jobs, as an append may.
+  bool is_conditional() const {
+    return destination_.succession().replaced_stamp || destination_.succession().check_replaced;
+  }
+
+  // A rename has no condition, and a writer may stall between its check and its rename. So each
+  // marks its attempt, takes away the marked drafts of other jobs, and only then checks. Of two
+  // writers, one thus loses its draft or sees the other's output. The same append is no rival.
+  void withdraw_rivals() const {
+    constexpr std::string_view prefix = "publishing-";
+    const std::string mark = std::string(prefix) + short_hash(destination_.succession().note);
+    const OpenFile marked(destination_, folder_ / mark, O_WRONLY | O_CREAT);
+    for (const fs::path& attempt : attempts_of_all_jobs(target_)) {
+      if (attempt.parent_path().filename() == destination_.name_of_area()) continue;
+      for (const std::string& name : names_in(attempt)) {
+        if (name.starts_with(prefix) && name != mark)
+          destination_.check(withdraw_draft(attempt) || errno == EACCES);  // another account's
+      }
+    }
+  }
+
+  void take_name() try {
+    destination_.has_many_files() ? take_name_of_store() : take_name_of_file();
+  } catch (const JobFailed&) {
+    if (is_conditional() && ::access(output_.c_str(), F_OK) != 0) seal();  // which says why
+    throw;
+  }
+
   // Returns the stamp.
   std::string complete() {
+    askers_->wait_for_all();
     TaskPool pool;
     for (Linked& linked : linked_) pool.add([&] { verify(linked); });
     for (const fs::path& dir : directories_) pool.add([&] { sync_directory(destination_, dir); });
@@ -160,6 +197,22 @@ class FolderDraft final : public Draft {
     if (checksum_of(found.text()) == Checksum{linked.part.size, linked.part.hash}) return;
     const bool is_staged = !destination_.area().load(linked.part.file, 0, 1).empty();
     fail_for_bad_part(destination_, linked.part, is_staged ? 1 : 0);
+  }
+
+  // Whatever the other machine does not confirm, complete() reads itself.
+  void verify_by_errand(Linked linked) {
+    const std::lock_guard adding(askers_mutex_);
+    askers_->add([this, linked = std::move(linked)]() mutable {
+      const std::string before = size_and_time(output_ / linked.key);
+      const Part& part = linked.part;
+      const ChecksumErrand errand{folder_.filename() / name_in_attempt / linked.key, part.size + 1};
+      const std::optional<Bytes> found = destination_.runners().ask(to_bytes(errand), part.size);
+      if (found && from_bytes<Checksum>(*found) == Checksum{part.size, part.hash})
+        linked.verified = before;
+      destination_.count_progress();
+      const std::lock_guard lock(mutex_);
+      linked_.push_back(std::move(linked));
+    });
   }
 
   // No folder is made twice: if another writer has taken the store away, this one must fail, since
@@ -239,6 +292,8 @@ class FolderDraft final : public Draft {
   Replacement replacement_{destination_};
   std::string stamp_;  // once it is sealed
   KeptFiles kept_;
+  std::mutex askers_mutex_;
+  std::optional<TaskPool> askers_{std::in_place, 64};  // each only waits for another machine
 
   std::mutex mutex_;  // guards the rest
   bool has_root_ = false;
@@ -252,6 +307,19 @@ class FolderDraft final : public Draft {
 std::unique_ptr<Draft> make_folder_draft(const Destination& destination, fs::path folder,
                                          fs::path target) {
   return std::make_unique<FolderDraft>(destination, std::move(folder), std::move(target));
+}
+
+std::vector<fs::path> attempts_of_all_jobs(const fs::path& target) {
+  const fs::path around = target.parent_path();
+  const std::string ending = short_hash(target.filename().native()) + "-staged";
+  std::vector<fs::path> attempts;
+  for (const std::string& area : names_in(around)) {
+    if (!area.ends_with(ending)) continue;
+    for (const std::string& name : names_in(around / area)) {
+      if (!name.starts_with(pieces_prefix)) attempts.push_back(around / area / name);
+    }
+  }
+  return attempts;
 }
 
 bool withdraw_draft(const fs::path& folder) {

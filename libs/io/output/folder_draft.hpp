@@ -8,6 +8,12 @@
 
 namespace bw::io {
 
+// Asks another machine for the Checksum of a file in the staging area. See detail/errands.hpp.
+struct ChecksumErrand {
+  std::string file;
+  std::uint64_t max_bytes = 0;
+};
+
 // `folder` is that of an attempt.
 std::unique_ptr<Draft> make_folder_draft(const Destination& destination, fs::path folder,
                                          fs::path target);
@@ -15,6 +21,9 @@ std::unique_ptr<Draft> make_folder_draft(const Destination& destination, fs::pat
 // Gives the draft in an attempt's folder a name from which its writer does not publish. Returns
 // false on failure, and then errno says why.
 bool withdraw_draft(const fs::path& folder);
+
+// The folders in which the writers of any job may have a draft for that output.
+std::vector<fs::path> attempts_of_all_jobs(const fs::path& target);
 
 // What has the name `target`, without following a link. `owner` is that of the files that we make.
 std::optional<Occupant> occupant_of(const Destination& destination, const fs::path& target,

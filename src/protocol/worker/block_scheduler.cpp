@@ -1,13 +1,13 @@
 #include "protocol/worker/block_scheduler.hpp"
 
-#include "core/prefetch.hpp"
-
 namespace bw {
 namespace {
 
 // A worker takes some blocks up to this many rounds ahead while others could run. Going further
 // gains little, and delays a checkpoint, which is taken at the furthest round of any block.
 constexpr std::uint64_t rounds_in_band = 16;
+// Fewer small blocks than this stay in the cache.
+constexpr std::size_t min_blocks_to_line_up = 128;
 
 }  // namespace
 
@@ -16,6 +16,7 @@ void BlockScheduler::on_epoch(const Decomposition& decomposition) {
   urgent_.clear();
   catching_up_.clear();
   loaded_ = RankQueue(blocks_.size());
+  lined_up_count_ = 0;
   unloaded_.clear();
   far_ahead_.clear();
   waiting_for_turn_.clear();
@@ -60,9 +61,6 @@ void BlockScheduler::enqueue(LocalBlock& block, bool is_urgent) {
                              block.round < *checkpoint_expected_at_ + rounds_in_band);
     const std::uint64_t depth = is_in_step ? 0 : block.round.value % rounds_in_band;
     loaded_.push(block.round.value - depth, block.rank);
-    prefetch(block.data.state.if_in_memory());
-    prefetch(&block.load);
-    prefetch(block.envelopes_to_prefetch().data(), block.envelopes_to_prefetch().size_bytes());
   }
 }
 
@@ -76,12 +74,8 @@ LocalBlock* BlockScheduler::next() {
   } else if (!catching_up_.empty()) {
     block = catching_up_.front();
     catching_up_.pop_front();
-  } else if (!loaded_.empty() && (unloaded_.empty() || blocks_.slowest() >= in_step_until_)) {
-    block = by_rank_[loaded_.pop()];
-    for (const Envelope& envelope : block->envelopes_to_prefetch()) {
-      prefetch(envelope.body.data(), envelope.body.size());
-      prefetch(blocks_.find(envelope.from));
-    }
+  } else if (has_loaded() && (unloaded_.empty() || blocks_.slowest() >= in_step_until_)) {
+    block = next_loaded();
   } else if (!unloaded_.empty()) {
     block = unloaded_.front();
     unloaded_.pop_front();
@@ -90,6 +84,19 @@ LocalBlock* BlockScheduler::next() {
     has_turn_ = block = waiting_for_turn_.extract(waiting_for_turn_.begin()).value().second;
   }
   block->queued = false;
+  return block;
+}
+
+LocalBlock* BlockScheduler::next_loaded() {
+  LocalBlock* block = lined_up_count_ > 0 ? lined_up_[0] : by_rank_[loaded_.pop()];
+  if (lined_up_count_ > 0) {
+    lined_up_ = {lined_up_[1], lined_up_[2]};
+    --lined_up_count_;
+  }
+  if (!are_turns_short_ || blocks_.size() < min_blocks_to_line_up) return block;
+  while (lined_up_count_ < lined_up_.size() && !loaded_.empty()) {
+    lined_up_[lined_up_count_++] = by_rank_[loaded_.pop()];
+  }
   return block;
 }
 
