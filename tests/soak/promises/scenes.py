@@ -515,7 +515,8 @@ def jobs_share_a_ledger(it):
     it.wait(lambda: objects() and all(run.status is not None for run in runs))
     for run in runs:
         it.finish(119, runs=[run])
-    it.saw("a shared key", deleted=[name for name in sorted(ever - objects()) if ".sgwtmp" not in name],
+    gone = [name for name in sorted(ever - objects()) if "/lasting-" not in name]  # That copy is no part of a ledger.
+    it.saw("a shared key", deleted=[name for name in gone if ".sgwtmp" not in name],
            folders=len({Path(name).parent for name in ever if "/record-" in name}),
            oldest=it.run("etcdctl", "--endpoints", url, "get", "mine", "--rev=2").stdout().split())
 

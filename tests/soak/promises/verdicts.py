@@ -11,6 +11,7 @@ TRIED_BY = {
     "searches of all disks": [2, 3, 10, 28, 29],
     "pauses compared": [5, 56, 57],
     "logged: replay": [12, 22],
+    "logged: duplicate": [159],
     "fault: burst": [27, 57],
     "trials: several jobs": [55],
     "trials: census": [93, 127],
