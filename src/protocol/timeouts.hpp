@@ -168,7 +168,11 @@ struct Timeouts {
   }
   // What it is taken to cost to give a task to a worker, and to set other machines to work.
   static constexpr Duration min_task = 50us;
-  static constexpr Duration team_cost = 100ms;
+  static constexpr Duration deal_cost = 100ms;
+  // The machines of a team wait for each other in every round, and a longer window has more rounds.
+  static constexpr Seconds team_cost(Seconds on_one_machine) {
+    return deal_cost + std::min<Seconds>(on_one_machine / 2, 600ms);
+  }
   // The dealer's decisions take time for each open segment, so with very many it makes fewer.
   static constexpr Duration rest_per_open_segment = 10us;
 

@@ -1,4 +1,5 @@
 #include "protocol/segments/dealing.hpp"
+#include "protocol/trial.hpp"
 
 #include <cmath>
 
@@ -12,6 +13,7 @@ constexpr std::int64_t max_lanes_for_a_segment = 4;
 constexpr std::int64_t max_segment_windows = 256;
 // A machine is dealt at most this many segments for each lane at once, to reach the next cut.
 constexpr std::int64_t max_segments_to_a_cut = 32;
+constexpr std::int64_t turns_without_queues = 4;
 constexpr double noise_of_estimates = 1.05;
 
 std::int64_t machines_per_window(const ClusterSnapshot& cluster, Hands& hands) {
@@ -43,11 +45,10 @@ class NewSegments {
     const std::vector<Hand*> idle = hands_.idle(/*needs_room=*/!table_.open().empty());
     const std::int64_t least = machines_per_window(cluster_, hands_);
     for (std::span rest(idle); undealt() > 0 && !rest.empty() && std::ssize(rest) >= least;) {
-      const bool is_long =
-          rest.front()->window_time / rest.front()->cores > Timeouts::team_cost * 2;
       const std::int64_t spare =
           std::min<std::int64_t>(std::ssize(rest) / undealt(), cluster_.block_count());
-      const std::int64_t size = std::max(least, is_long ? spare : 1);
+      const bool pays = spare > 1 && does_team_pay(rest.first(spare), cluster_.block_count());
+      const std::int64_t size = std::max(least, pays ? spare : 1);
       if (size < 2) return;
       const std::int64_t first = table_.end();
       table_.add_segment(first + 1);
@@ -59,10 +60,10 @@ class NewSegments {
   void fill_idle_lanes() {
     std::vector<Hand*> takers;
     std::int64_t lanes = 0;
-    const Seconds limit = time_for_last_windows() * noise_of_estimates + Timeouts::status_interval;
+    const Seconds limit = time_for_last_windows() * noise_of_estimates + Timeouts::deal_cost;
     for (Hand& hand : hands_.all()) {
       if (hand.idle_lanes() == 0 || !(hand.has_room() || table_.open().empty())) continue;
-      if ((hand.is_idle() ? hand.window_time / hand.cores : hand.turn()) > limit) continue;
+      if ((hand.is_idle() ? hand.time_alone() : hand.turn()) > limit && !TRIAL('d')) continue;
       takers.push_back(&hand);
       lanes += hand.idle_lanes();
     }
@@ -75,8 +76,18 @@ class NewSegments {
   }
 
   // The last windows are in nobody's queue. They go to whoever is idle first.
+  //
+  // If windows are long and nothing is read ahead, a queue saves only a round trip for each. But a
+  // slow machine's queue holds up the output for a whole further turn, which only a long job makes
+  // up for. So such a job has no queues in its last few turns.
   void fill_queues() {
+    std::int64_t lanes = 0;
+    for (const Hand& hand : hands_.all()) lanes += hand.lanes;
+    const detail::Slide& slide = *cluster_.plan.slide;
+    const bool needs_queues = slide.look_ahead || slide.hints.windows_ahead > 0 ||
+                              hands_.all().size() == 1 || undealt() > turns_without_queues * lanes;
     for (Hand& hand : hands_.all()) {
+      if (!TRIAL('q') && !needs_queues && hand.turn() > turns_without_queues * Timeouts::deal_cost) continue;
       const std::int64_t lacking = wanted_in_hand(cluster_, hand) - hand.uncomputed;
       if (lacking > 0 && hand.has_room() && !hand.is_in_team)
         deal_run(hand, std::min(std::max(lacking, hand.lanes), share_of(hand)));

@@ -1,4 +1,5 @@
 #include <fmt/format.h>
+#include "protocol/trial.hpp"
 
 #include "protocol/segments/dealing.hpp"
 #include "protocol/segments/lanes.hpp"
@@ -16,8 +17,14 @@ struct Laggard {
   Seconds time_left{};
 };
 
+// An attempt that is far overdue is expected to take as long again.
+Seconds time_left(Seconds expected, Seconds spent) {
+  const double far_overdue = TRIAL('f')?1.15:1.4;
+  return !TRIAL('u') && spent > expected * far_overdue + Timeouts::deal_cost ? spent : std::chrono::abs(expected - spent);
+}
+
 // Returns the open segments that are worth another attempt: the lowest, and then the others by how
-// long they will take yet. An attempt that is overdue is expected to take as long again.
+// long they will take yet.
 std::vector<Laggard> find_laggards(const ClusterSnapshot& cluster, const SegmentTable& table,
                                    Hands& hands) {
   const Hand usual{.machine = {}, .window_time = *hands.typical_window_time()};
@@ -32,8 +39,8 @@ std::vector<Laggard> find_laggards(const ClusterSnapshot& cluster, const Segment
       const Seconds expected =
           attempt.team.empty()
               ? (hand != nullptr ? *hand : usual).time_for(windows)
-              : usual.window_time / attempt.team.size() + Seconds(Timeouts::team_cost);
-      Seconds left = std::chrono::abs(expected - (cluster.now - attempt.changed_at));
+              : usual.window_time / attempt.team.size() + Timeouts::team_cost(usual.window_time);
+      Seconds left = time_left(expected, cluster.now - attempt.changed_at);
       // Once computed, a segment waits for those before it, or else for its own machine or link.
       if (attempt.is_computed()) {
         const Duration waited = cluster.now - std::max(attempt.changed_at, table.advanced_at());
@@ -41,7 +48,7 @@ std::vector<Laggard> find_laggards(const ClusterSnapshot& cluster, const Segment
       }
       if (hands.is_alive(attempt)) least = std::min(least, left);
     }
-    if (least > Timeouts::team_cost && segment.attempts.size() < max_attempts)
+    if (least > Timeouts::deal_cost && segment.attempts.size() < max_attempts)
       laggards.push_back({first, &segment, least});
   }
   std::ranges::stable_sort(laggards, std::greater(), [&](const Laggard& one) {
@@ -65,11 +72,7 @@ std::vector<Hand*> choose_team(std::span<Hand* const> free, const Laggard& lagga
 }
 
 Seconds time_for(std::span<Hand* const> team, std::int64_t windows, std::int64_t blocks) {
-  if (team.size() == 1) return team.front()->time_for(windows);
-  std::int64_t cores = 0;
-  for (const Hand* hand : team) cores += hand->cores;
-  const Hand* slowest = std::ranges::max(team, {}, &Hand::window_time);
-  return slowest->window_time / std::min(cores, blocks) + Timeouts::team_cost;
+  return team.size() == 1 ? team.front()->time_for(windows) : time_as_team(team, blocks);
 }
 
 }  // namespace
@@ -90,11 +93,12 @@ std::int64_t deal_duplicates(const ClusterSnapshot& cluster, const SegmentTable&
   for (const Laggard& laggard : laggards) {
     const std::int64_t windows = laggard.segment->end - laggard.first;
     const std::int64_t spare = std::min(idle / std::ssize(laggards), max_machines_in_a_team);
-    const std::vector<Hand*> team = choose_team(free, laggard, laggard.first == table.frontier(),
+    std::vector<Hand*> team = choose_team(free, laggard, laggard.first == table.frontier(),
                                                 std::max({least, windows == 1 ? spare : 1, 1L}));
+    if (least <= 1 && team.size() > 1 && !does_team_pay(team, cluster.block_count())) team.resize(1);
     if (!team.empty() && std::ssize(team) >= least &&
         laggard.time_left >
-            time_for(team, windows, cluster.block_count()) * min_speedup + Timeouts::team_cost) {
+            time_for(team, windows, cluster.block_count()) * (TRIAL('1')?1.2:TRIAL('2')?1.0:min_speedup) + Timeouts::deal_cost) {
       host.note(Event::duplicate, fmt::format("{} more machines try the segment from window {}",
                                               team.size(), laggard.first));
       hands.deal(laggard.first, laggard.segment->end, team);

@@ -1,4 +1,5 @@
 #include "protocol/segments/hands.hpp"
+#include "protocol/trial.hpp"
 
 #include "protocol/segments/lanes.hpp"
 
@@ -18,6 +19,18 @@ bool Hand::has_room() const {
   return !is_full && open < max_open_segments + more_for_each_lane * lanes;
 }
 
+Seconds time_as_team(std::span<Hand* const> team, std::int64_t blocks) {
+  std::int64_t cores = 0;
+  for (const Hand* hand : team) cores += hand->cores;
+  const Hand* slowest = std::ranges::max(team, {}, &Hand::window_time);
+  return slowest->window_time / std::min(cores, blocks) + Timeouts::team_cost(slowest->time_alone());
+}
+
+bool does_team_pay(std::span<Hand* const> team, std::int64_t blocks) {
+  constexpr double min_speedup = 1.4;
+  return !TRIAL('n') && time_as_team(team, blocks) * min_speedup < team.front()->time_alone();
+}
+
 Hands::Hands(const ClusterSnapshot& cluster, SegmentTable& table, const Burdens& burdens)
     : cluster_(cluster), table_(table) {
   std::vector<Seconds> times;
@@ -28,7 +41,7 @@ Hands::Hands(const ClusterSnapshot& cluster, SegmentTable& table, const Burdens&
     const bool has_role =
         member.node.instance == cluster.view.coordinator.instance ||
         (!burdens.output_replicas.empty() && burdens.output_replicas.front() == one.machine);
-    if (one.speed == 0 && has_role) continue;
+    if (one.speed == 0 && (has_role || TRIAL('c'))) continue;
     const Heartbeat& heartbeat = *peer->heartbeat;
     if (heartbeat.incarnation != member.worker_group.incarnation || heartbeat.progress.failure)
       continue;

@@ -21,12 +21,18 @@ struct Hand {
 
   double rate() const { return static_cast<double>(cores) / window_time.count(); }  // a second
   Seconds turn() const { return window_time * lanes / cores; }  // for a window in each lane
+  Seconds time_alone() const { return window_time / cores; }  // for one window on all its cores
   Seconds time_for(std::int64_t windows) const;
   std::int64_t idle_lanes() const { return is_in_team ? 0 : std::max(lanes - uncomputed, 0L); }
   bool is_idle() const { return idle_lanes() == lanes; }
   // A machine without room is dealt only the lowest open segment.
   bool has_room() const;
 };
+
+// How long these machines would take together for a window with that many blocks.
+Seconds time_as_team(std::span<Hand* const> team, std::int64_t blocks);
+// Whether they would be clearly quicker than the first of them alone.
+bool does_team_pay(std::span<Hand* const> team, std::int64_t blocks);
 
 // The machines that may be dealt work, for one decision.
 class Hands {

@@ -1,4 +1,5 @@
 #include "protocol/segments/keeper.hpp"
+#include "protocol/trial.hpp"
 
 #include <fmt/format.h>
 
@@ -314,7 +315,8 @@ bool is_news(const SlideReport& now, const SlideReport& before, const Settings& 
   using Stage = AttemptReport::Stage;
   if (now.checked_through != before.checked_through) return true;
   const bool has_queue = std::ranges::count(now.attempts, Stage::queued, &AttemptReport::stage) > 0;
-  const Stage least = settings.has_relays() && has_queue ? Stage::finished : Stage::computed;
+  if (!TRIAL('l') && !has_queue && now.listed_through != before.listed_through) return true;
+  const Stage least = settings.has_relays() && has_queue ? Stage::finished : TRIAL('B') && !has_queue ? Stage::begun : Stage::computed;
   return std::ranges::any_of(now.attempts, [&](const AttemptReport& one) {
     if (one.stage < least) return false;
     const auto was =

@@ -26,8 +26,10 @@ Scenario long_record(std::uint32_t machines, std::int64_t windows, Duration wind
 }
 
 struct Story : Observer {
-  explicit Story(const Scenario& scenario) : run(scenario, false) {
+  explicit Story(const Scenario& scenario, void (*prepare)(World&) = nullptr)
+      : run(scenario, false) {
     run.world().add_observer(*this);
+    if (prepare != nullptr) prepare(run.world());
     result = run.finish();
     EXPECT_FALSE(result.violation) << result.violation->text;
     fmt::print("{:.2f} s, {:.1f} windows loaded, {} commits\n", took().count(), windows_loaded(),
@@ -212,8 +214,8 @@ TEST(Sliding, MachinesTakeWholeChunks) {
   EXPECT_LE(readers.chunks.size(), 88);
 }
 
-Scenario on_small_machines(std::uint32_t machines, std::int64_t windows) {
-  Scenario scenario = long_record(machines, windows, 3s);
+Scenario on_small_machines(std::uint32_t machines, std::int64_t windows, Duration window_time = 3s) {
+  Scenario scenario = long_record(machines, windows, window_time);
   scenario.hardware.costs = Costs::of_small_machines();
   scenario.hardware.peers = 32;
   return scenario;
@@ -225,6 +227,40 @@ TEST(Scale, SlidingOn256Machines) {
 
 TEST(Scale, SlidingOn997MachinesDoesNotTakeTwoTurns) {
   EXPECT_LT(Story(on_small_machines(997, 1024)).took(), 5500ms);
+}
+
+// As on our virtual machines, the logarithm of a window's time has a deviation of 0.24. Half of its
+// variance lasts, and the rest changes every 2 s.
+void make_uneven(World& world) {
+  const auto noise = [&] {
+    double sum = 0;
+    for (int i = 0; i < 12; ++i) sum += Seconds(world.random.between(0s, 1s)).count() - 0.5;
+    return 0.2 * sum;
+  };
+  for (Machine& machine : world.machines) {
+    const double lasting = noise();
+    for (Duration at = 0s; at < 16s; at += 2s)
+      world.timeline.after(at, [&machine, pace = std::exp(lasting + noise())] { machine.pace = pace; });
+  }
+}
+
+TEST(Trial, Uneven) {
+  for (int kind : {0,1,2,3}) {
+  if (getenv("KINDS") && !strchr(getenv("KINDS"), '0'+kind)) continue;
+  std::vector<double> a,b; double loaded=0;
+  const int n = kind==3?6:10;
+  for (int seed=1; seed<=n; ++seed) {
+  Scenario scenario = on_small_machines(kind==3?997:256, 1024, 1500ms);
+  scenario.seed = seed;
+  if (kind==1||kind==2) scenario.faults = {{.kind = "fail-silent", .wait = kind==1?4500ms:600ms, .machine = 7}};
+  Story story(scenario, make_uneven);
+  Time zero = story.first_call_at.at(story.first_machine), w{};
+  for (Time t : story.accepted_at) w = std::max(w,t)+8ms;
+  w += 8ms*(1024-story.accepted_at.size());
+  a.push_back(story.took().count()); b.push_back(Seconds(w-zero).count()); loaded+=story.windows_loaded()/n;
+  }
+  fmt::print("RES kind {} took {:.2f} ({:.2f}) writer {:.2f} ({:.2f}) loaded {:.0f}\n",kind,std::accumulate(a.begin(),a.end(),0.)/n,std::ranges::max(a),std::accumulate(b.begin(),b.end(),0.)/n,std::ranges::max(b),loaded);
+  }
 }
 
 TEST(Scale, TheDealerOf1000MachinesKeepsUpAndCanDie) {

@@ -31,6 +31,7 @@ class Machine {
   int slow_link = 0;  // a trickle of bytes always arrives, and no large pong gets through in time
   bool is_given_word = false;  // its next node is started with --unchanged
   std::uint32_t slowness = 1;  // it is overloaded: callbacks take this many times as long
+  double pace = 1;             // the same, for a cause that its operating system does not see
   Defect defect = Defect::none;
   std::uint32_t defect_one_in = 1;  // of its callbacks
   std::vector<Action> on_repaired;  // wakes the workers that hang

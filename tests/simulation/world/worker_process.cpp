@@ -142,7 +142,7 @@ void WorkerProcess::enter_callback(BlockId block, Round round) {
 }
 
 void WorkerProcess::spend(Duration time) {
-  spent_ += time * machine.slowness;
+  spent_ += std::chrono::round<Duration>(time * machine.slowness * machine.pace);
   busy_until_ = world_.now() + spent_;
   turn_.emplace_back(busy_until_, mark_);
 }
