@@ -42,7 +42,12 @@ The tables below list every page. [docs/performance.md](../docs/performance.md) 
 | [results](results.md) | Each target for speed and memory on one host, met or missed, and the gain since the first working version. |
 | [after-the-watchers](after-the-watchers.md) | The 3 TB through a death on one host, and seven smaller loads, beside version 0.1.0. Most targets for speed are still missed. |
 | [sliding-on-256-machines](sliding-on-256-machines.md) | The sliding 3 TB census on 256 small machines, through three kinds of death. The writer is now the limit. |
+| [3-tb-on-1000-machines](3-tb-on-1000-machines.md) | The 3 TB census through a death on 256 and on 1,000 machines, to one CSV and to Parquet. |
+| [32-years-at-full-size](32-years-at-full-size.md) | All 11,688 daily files on 64 machines that come and go, beside a measured floor. |
+| [a-windows-way](a-windows-way.md) | What a computed window waits for on uneven machines, and how a job that slides ends. |
 | [against-mpi](against-mpi.md) | Each drill beside hand-written MPI, met or missed, and why. |
+| [round-roofline](round-roofline.md) | The roofline of a round. Links are compiled, and workers do not poll on cores that others want. |
+| [idle-machines](idle-machines.md) | A quiet node asks only for the ticks that it needs. The target is missed. |
 | [full-size-on-256](full-size-on-256.md) | The 3 TB through a death on 256 small machines, beside the commit before the new roles and probes, and what it waits for now. |
 | [scale](scale.md) | What 65,536 blocks on 256 machines took, what was in the way, and the full 3 TB. |
 
@@ -83,6 +88,7 @@ The tables below list every page. [docs/performance.md](../docs/performance.md) 
 | [memory](memory.md) | Processes measure what they use, and spill the blocks that will run last. The census keeps its windows, since ghosts cannot be spilled. |
 | [lasting-copy](lasting-copy.md) | Commits are copied to a place that outlasts the machines, so any fleet can go on. |
 | [spot-run](spot-run.md) | A small copy of the 32-year run, and why a leaving machine donates its computed windows. |
+| [commits-beside-the-disk](commits-beside-the-disk.md) | Large blobs are named by BLAKE3. Direct writes and recycled packs were timed, and left out. |
 
 ## Rounds and merges
 | page | decision |
@@ -94,6 +100,7 @@ The tables below list every page. [docs/performance.md](../docs/performance.md) 
 | [radix-k](radix-k.md) | Only arrays of plain elements are split among machines. Scans and redistribution are rounds like any other. |
 | [merge-cost-model](merge-cost-model.md) | `--schedule auto` predicts the time of every power-of-two schedule from this run's values and network. |
 | [all-reduce](all-reduce.md) | A small merge in a loop ends in swap rounds, and a worker stays awake through short rounds. |
+| [links-by-rule](links-by-rule.md) | Regular links are rules, whose rows are made only for the blocks in use. |
 | [worker-speed](worker-speed.md) | A worker runs its blocks in Morton order, several rounds deep. Envelopes are packed once and never sorted. |
 | [worker-parts](worker-parts.md) | The worker is a set of concrete parts, grouped by how long they live, over one record for each block. |
 
@@ -163,6 +170,8 @@ The tables below list every page. [docs/performance.md](../docs/performance.md) 
 | [stripes](stripes.md) | A large output is kept by pairs of machines across the fleet, and its writer streams it from them. |
 | [parquet](parquet.md) | Parquet is encoded where the rows are made, by a writer of our own. |
 | [writing-in-parallel](writing-in-parallel.md) | The publisher links staged files, or has the store join them. |
+| [parts-by-errand](parts-by-errand.md) | The writer has other nodes make an upload's parts. Parquet has its seal inside, so the store copies nothing. |
+| [one-writers-core](one-writers-core.md) | The roofline of the one writer of a CSV, and what each change gained. |
 | [publishing](publishing.md) | The ledger says who may publish and when that has happened. A successor fences a stalled writer, and the simulator checks it. |
 | [one-lease](one-lease.md) | One lease serves the writer of the output, the leader between jobs and each part of shared work. |
 | [one-way-out](one-way-out.md) | The result and gathered lists travel in the output log, and their own path of replication is gone. |
@@ -190,6 +199,7 @@ The tables below list every page. [docs/performance.md](../docs/performance.md) 
 | [overlap-rims](overlap-rims.md) | A depth is checked on the rims of each block. |
 | [tasks](tasks.md) | Fifteen common tasks beside Dask. |
 | [small-calls](small-calls.md) | A small job is sized to its input. Forks, exits and syncs are what it still costs. |
+| [fixed-costs](fixed-costs.md) | Workers are forked side by side, stores are listed in batches, and two leaks no longer slow a script's later calls. |
 | [unknown-versions](unknown-versions.md) | Under an untested xarray or Dask, our reader still reads the files. |
 
 ## The census
@@ -205,6 +215,7 @@ The tables below list every page. [docs/performance.md](../docs/performance.md) 
 | [sliding-census](sliding-census.md) | The census slides, with seams of runs and a scan of tracks. |
 | [census-sweep](census-sweep.md) | The kernels from smoothing to labels, and the rest of the cost of a cell, beside their rooflines. |
 | [stored-bytes-to-rows](stored-bytes-to-rows.md) | One pass turns stored bytes into rows of floats, with their ghosts. |
+| [backlog](backlog.md) | A store's chunks are fetched far ahead, and stay compressed until blocks need them. |
 | [census-death](census-death.md) | Lost blocks are replayed first, the replay log grows while memory is spare, and blocks are weighed by their sea. |
 | [model-grids](model-grids.md) | A model's grid is one more source of east and north velocities, with its geometry shared by a machine's workers. |
 | [reading-what-a-file-says](reading-what-a-file-says.md) | The census takes axes, holes, units and directions from the description, and asks for one option where a file does not say. |

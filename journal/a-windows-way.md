@@ -41,7 +41,7 @@ Four windows as a job of their own took a machine 5.3 s. So the analysis took **
 
 ## What we tried
 The figures in seconds of *analysis* and *catalog* are simulated, for 256 machines and 1,024 windows. Each is the mean of 8 seeds. The machines' speeds vary much as the real ones did, and the writer is taken to need 8 ms for a window.
-The simulator's analysis is about 1 s shorter than the real one. **Only the first changes have run on separate machines.** The branch `slide-trial` has the switches and the trace.
+The simulator's analysis is about 1 s shorter than the real one. **Only the first changes have run on separate machines.** Commit aa87a0de has the switches and the trace.
 
 | change | by itself | kept |
 | --- | --- | --- |

@@ -5,7 +5,7 @@ the attempts that failed, its test, what a reviewer tried against the fix, and t
 and by how likely a user is to meet it.
 The open ones are the [known issues](../../docs/known-issues.md). `tools/bug_index.py` writes this page.
 
-Of 732 bugs, 725 are fixed and 7 are open.
+Of 737 bugs, 729 are fixed and 8 are open.
 
 ## A replica counts only on evidence, and a job is done only when its own output is published
 
@@ -231,7 +231,7 @@ Of 732 bugs, 725 are fixed and 7 are open.
 
 | bug | kind | rank | state |
 | --- | --- | --- | --- |
-| [A published output in stripes is not written again if its writer is resumed after the other machines](stripe-holders-leave-before-a-late-writer.md) | broken promise | 3 | open |
+| [An append that woke late cut a later one back](a-late-append-cuts-a-later-one-back.md) | lost data | 1 | fixed |
 | [A result is read from the file that it has replaced](a-result-is-read-from-the-file-that-it-replaced.md) | wrong answer | 1 | fixed |
 | [`--check` replaced the job's own input](check-replaces-the-input.md) | lost data | 1 | fixed |
 | [A second run destroyed what the user had corrected or appended](edited-outputs-are-destroyed.md) | lost data | 1 | fixed |
@@ -291,6 +291,7 @@ Of 732 bugs, 725 are fixed and 7 are open.
 | [A variable that NetCDF stores under another name fails the job](netcdf-stores-a-variable-under-another-name.md) | broken promise | 3 | fixed |
 | [xarray reads fill values from a store in a bucket that was replaced after it was opened](open-store-in-a-bucket-turns-to-nan.md) | wrong answer | 3 | fixed |
 | [A copy that a server finishes two jobs late changes a store in a bucket](slow-copy-lands-on-a-later-store.md) | wrong answer | 3 | fixed |
+| [A published output in stripes is not written again if its writer is resumed after the other machines](stripe-holders-leave-before-a-late-writer.md) | broken promise | 3 | fixed |
 | [Tombstones spoiled an array that `finish` added to a store in a bucket](tombstones-spoil-an-array-that-finish-adds.md) | crash | 3 | fixed |
 | [Two outputs that are one file fail only after the job has run](two-outputs-behind-a-link-fail-late.md) | broken promise | 3 | fixed |
 | [Two runs with one secret removed each other's drafts for ever](two-runs-with-one-secret-remove-each-others-drafts.md) | hang | 3 | fixed |
@@ -583,6 +584,8 @@ Of 732 bugs, 725 are fixed and 7 are open.
 | bug | kind | rank | state |
 | --- | --- | --- | --- |
 | [A standby that is paused for a moment loses the coordinator's role to the next in line](a-paused-standby-loses-the-role-to-the-next-in-line.md) | broken promise | 3 | open |
+| [A replica that fetches one piece at a time is not repaired within the checker's limit](a-repair-of-one-piece-at-a-time-is-slow.md) | failed check | 3 | open |
+| [If all machines get notice and a window outlasts the grace, none is told that it may stop](a-window-that-outlasts-the-grace-gets-no-verdict.md) | failed check | 3 | open |
 | [A network that dropped large packets was never noticed](black-hole-between-replica-partners-is-never-noticed.md) | hang | 1 | fixed |
 | [A coordinator that could not write the ledger was never replaced](coordinator-that-cannot-write-the-ledger-is-never-replaced.md) | hang | 1 | fixed |
 | [On Debian, `--listen $(hostname)` left the job on one machine](debians-host-name-leaves-the-job-on-one-machine.md) | broken promise | 1 | fixed |
@@ -612,12 +615,14 @@ Of 732 bugs, 725 are fixed and 7 are open.
 | [A store that could not be read rolled the job back for ever](unreadable-store-rolls-the-job-back-for-ever.md) | hang | 2 | fixed |
 | [A worker that ran out of descriptors hung the job without a word](worker-out-of-descriptors-hangs-the-job-silently.md) | hang | 2 | fixed |
 | [Workers that died outside callbacks were restarted for ever](workers-that-die-outside-callbacks-are-restarted-for-ever.md) | hang | 2 | fixed |
+| [A blocked worker was shown as a lack of room](a-blocked-worker-is-shown-as-a-lack-of-room.md) | broken promise | 3 | fixed |
 | [A job inside a callback never ended](a-call-of-the-library-in-a-callback-never-ends.md) | hang | 3 | fixed |
 | [A probe that is collected as garbage makes a sound disk look failed](a-collected-probe-makes-a-sound-disk-look-failed.md) | broken promise | 3 | fixed |
 | [A holder that failed at once, and was started again and again, kept the sound one from publishing](a-holder-that-keeps-failing-starves-the-sound-one.md) | hang | 3 | fixed |
 | [A holder with an empty disk drew the role to its side, again and again](a-holder-with-an-empty-disk-draws-the-role-to-its-side.md) | hang | 3 | fixed |
 | [A start that is killed while it clears away a failed one leaves an `etcd` that is in the way](a-kill-while-a-failed-start-is-cleared-leaves-etcd.md) | broken promise | 3 | fixed |
 | [A launcher ignored signals while it handed a large report to trials that were busy](a-large-question-to-busy-trials-holds-up-a-stop.md) | hang | 3 | fixed |
+| [A leaving machine's window cost a recovery, though others were computing it](a-leavers-window-costs-a-recovery-though-others-compute-it.md) | broken promise | 3 | fixed |
 | [A ledger that answered every request, but after more than a second, stopped the job](a-ledger-slower-than-a-second-stops-the-job.md) | hang | 3 | fixed |
 | [A job with very many records in a bucket could not be resumed on local machines](a-long-ledger-in-a-bucket-cannot-be-resumed.md) | broken promise | 3 | fixed |
 | [A machine that was cut off before the start could begin the job alone](a-machine-that-is-cut-off-before-the-start-begins-alone.md) | broken promise | 3 | fixed |
