@@ -5,7 +5,7 @@ the attempts that failed, its test, what a reviewer tried against the fix, and t
 and by how likely a user is to meet it.
 The open ones are the [known issues](../../docs/known-issues.md). `tools/bug_index.py` writes this page.
 
-Of 751 bugs, 726 are fixed and 25 are open.
+Of 757 bugs, 730 are fixed and 27 are open.
 
 ## A replica counts only on evidence, and a job is done only when its own output is published
 
@@ -238,6 +238,7 @@ Of 751 bugs, 726 are fixed and 25 are open.
 | [A policy that forbids only the output's own key is noticed only when the job is done](a-forbidden-key-is-noticed-only-at-the-end.md) | lesser fault | 3 | open |
 | [A holder that returns alone does not say that the output was published elsewhere](a-lone-holder-does-not-say-that-the-output-exists.md) | lesser fault | 3 | open |
 | [Under `blockwork node`, an append with nothing new computes the last one again](a-node-repeats-the-last-append.md) | lesser fault | 3 | open |
+| [An append that woke late cut a later one back](a-late-append-cuts-a-later-one-back.md) | lost data | 1 | fixed |
 | [A result is read from the file that it has replaced](a-result-is-read-from-the-file-that-it-replaced.md) | wrong answer | 1 | fixed |
 | [`--check` replaced the job's own input](check-replaces-the-input.md) | lost data | 1 | fixed |
 | [A second run destroyed what the user had corrected or appended](edited-outputs-are-destroyed.md) | lost data | 1 | fixed |
@@ -430,9 +431,9 @@ Of 751 bugs, 726 are fixed and 25 are open.
 | [SIGTERM to every process loses the work since the last commit if callbacks run programs](sigterm-to-every-process-loses-work-if-callbacks-run-programs.md) | broken promise | 2 | open |
 | [A call that runs no job fails on a pool](a-call-that-runs-no-job-fails-on-a-pool.md) | broken promise | 3 | open |
 | [A script that fails after quick calls does not name the folder that it keeps](a-failed-script-does-not-name-its-folder.md) | lesser fault | 3 | open |
-| [In a resumed script, `compute(append_dim=)` also returns what later calls had appended](a-resumed-append-returns-later-parts-too.md) | wrong answer | 3 | open |
 | [A script that ends well in a resume keeps its folder](a-resumed-script-keeps-its-folder.md) | lesser fault | 3 | open |
 | [A script that writes a catalog and then appends to it cannot be resumed](a-script-is-not-resumed-after-it-extends-its-own-catalog.md) | broken promise | 3 | open |
+| [A script cannot be resumed if a job has read its record between two appends](a-script-with-a-job-between-two-appends-is-not-resumed.md) | broken promise | 3 | open |
 | [A second SIGTERM kills a census that has just stopped waiting for its ledger](a-second-sigterm-takes-the-last-message.md) | broken promise | 3 | open |
 | [Under Slurm, a script fails if its machine stalls while the script's own code writes NetCDF](a-stall-while-a-script-writes-netcdf-fails-it.md) | broken promise | 3 | open |
 | [A stalled writer of a dropped start replaced the output](a-stalled-writer-of-a-dropped-start-replaces-the-output.md) | wrong answer | 1 | fixed |
@@ -514,6 +515,7 @@ Of 751 bugs, 726 are fixed and 25 are open.
 | [If a script renames an output that the next job reads, one resuming machine can be refused](a-renamed-output-is-unknown-to-a-machine-that-waited.md) | broken promise | 3 | fixed |
 | [A writer with a folder of its own cannot rejoin its script if it was killed just after it had published](a-restarted-writer-takes-its-own-file-for-anothers.md) | broken promise | 3 | fixed |
 | [After `--jobs-dir` is restored to before a `--from-start`, the next one fails](a-restored-jobs-dir-needs-from-start-twice.md) | broken promise | 3 | fixed |
+| [In a resumed script, `compute(append_dim=)` also returned what later calls had appended](a-resumed-append-returns-later-parts-too.md) | wrong answer | 3 | fixed |
 | [A machine that returned as its script ended took an output on another's disk for gone](a-returning-machine-calls-the-last-output-gone.md) | broken promise | 3 | fixed |
 | [A script that resumed itself after a stall found its standard input used up](a-script-that-resumes-itself-finds-its-input-used-up.md) | wrong answer | 3 | fixed |
 | [A script that never makes its finished job again is refused, if no later job had begun](a-script-that-skips-its-latest-job-is-refused.md) | broken promise | 3 | fixed |
@@ -597,6 +599,8 @@ Of 751 bugs, 726 are fixed and 25 are open.
 | bug | kind | rank | state |
 | --- | --- | --- | --- |
 | [A standby that is paused for a moment loses the coordinator's role to the next in line](a-paused-standby-loses-the-role-to-the-next-in-line.md) | broken promise | 3 | open |
+| [A replica that fetches one piece at a time is not repaired within the checker's limit](a-repair-of-one-piece-at-a-time-is-slow.md) | failed check | 3 | open |
+| [If all machines get notice and a window outlasts the grace, none is told that it may stop](a-window-that-outlasts-the-grace-gets-no-verdict.md) | failed check | 3 | open |
 | [A network that dropped large packets was never noticed](black-hole-between-replica-partners-is-never-noticed.md) | hang | 1 | fixed |
 | [A coordinator that could not write the ledger was never replaced](coordinator-that-cannot-write-the-ledger-is-never-replaced.md) | hang | 1 | fixed |
 | [On Debian, `--listen $(hostname)` left the job on one machine](debians-host-name-leaves-the-job-on-one-machine.md) | broken promise | 1 | fixed |
@@ -626,12 +630,14 @@ Of 751 bugs, 726 are fixed and 25 are open.
 | [A store that could not be read rolled the job back for ever](unreadable-store-rolls-the-job-back-for-ever.md) | hang | 2 | fixed |
 | [A worker that ran out of descriptors hung the job without a word](worker-out-of-descriptors-hangs-the-job-silently.md) | hang | 2 | fixed |
 | [Workers that died outside callbacks were restarted for ever](workers-that-die-outside-callbacks-are-restarted-for-ever.md) | hang | 2 | fixed |
+| [A blocked worker was shown as a lack of room](a-blocked-worker-is-shown-as-a-lack-of-room.md) | broken promise | 3 | fixed |
 | [A job inside a callback never ended](a-call-of-the-library-in-a-callback-never-ends.md) | hang | 3 | fixed |
 | [A probe that is collected as garbage makes a sound disk look failed](a-collected-probe-makes-a-sound-disk-look-failed.md) | broken promise | 3 | fixed |
 | [A holder that failed at once, and was started again and again, kept the sound one from publishing](a-holder-that-keeps-failing-starves-the-sound-one.md) | hang | 3 | fixed |
 | [A holder with an empty disk drew the role to its side, again and again](a-holder-with-an-empty-disk-draws-the-role-to-its-side.md) | hang | 3 | fixed |
 | [A start that is killed while it clears away a failed one leaves an `etcd` that is in the way](a-kill-while-a-failed-start-is-cleared-leaves-etcd.md) | broken promise | 3 | fixed |
 | [A launcher ignored signals while it handed a large report to trials that were busy](a-large-question-to-busy-trials-holds-up-a-stop.md) | hang | 3 | fixed |
+| [A leaving machine's window cost a recovery, though others were computing it](a-leavers-window-costs-a-recovery-though-others-compute-it.md) | broken promise | 3 | fixed |
 | [A ledger that answered every request, but after more than a second, stopped the job](a-ledger-slower-than-a-second-stops-the-job.md) | hang | 3 | fixed |
 | [A job with very many records in a bucket could not be resumed on local machines](a-long-ledger-in-a-bucket-cannot-be-resumed.md) | broken promise | 3 | fixed |
 | [A machine that was cut off before the start could begin the job alone](a-machine-that-is-cut-off-before-the-start-begins-alone.md) | broken promise | 3 | fixed |

@@ -109,3 +109,18 @@ def test_a_part_of_another_type_does_not_round_large_integers(tmp_path, dtype, e
     assert xr.load_dataset(tmp_path / "large.nc", mask_and_scale=False).id.values.tolist() == ids.values.tolist()
     append(ids[1:2], "small.nc")
     assert append(ids[2:].astype(dtype), "small.nc").values.tolist() == [2, 3]
+
+
+def test_an_append_returns_the_same_record_in_a_resume(jobs, script):
+    path = script("""
+        import os, blockwork as bw, xarray as xr
+        sst = xr.DataArray([1., 2], {"time": [0, 1]}, name="sst")
+        print(float(bw.compute(sst[:1], "out.nc", append_dim="time").mean()))
+        bw.compute(sst[1:], "out.nc", append_dim="time")
+        assert os.path.exists("mended")
+    """)
+    failed = jobs.spawn([sys.executable, path, "--processes", "1", "--dir", "job"], jobs.folder / "job")
+    assert failed.wait() == 1 and len(stored()) == 2, failed.stderr
+    (jobs.folder / "mended").touch()
+    resumed = jobs.spawn([BLOCKWORK, "resume", "job"], failed.dir)
+    assert resumed.wait() == 0 and resumed.stdout == failed.stdout == "1.0\n", resumed.stderr

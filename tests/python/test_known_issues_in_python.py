@@ -196,23 +196,13 @@ def test_a_script_that_ends_well_in_a_resume_leaves_no_folder(script):
     assert not folder.exists()
 
 
-TWO_APPENDS = """
-    first = bw.compute(sst[:1], "out.nc", append_dim="time")
-    print(float({}))
-    bw.compute(sst[1:], "out.nc", append_dim="time")
-"""
-
-
-@known_issue("a-resumed-append-returns-later-parts-too")
-def test_an_append_returns_the_same_record_in_a_resume(script):
-    fail_once(script, TWO_APPENDS.format("first.mean()"), "--dir", "job")
-    resumed = blockwork("resume job")
-    assert resumed.returncode == 2 or resumed.stdout == "1.0\nended\n"
-
-
-@known_issue("a-resumed-append-returns-later-parts-too")
+@known_issue("a-script-with-a-job-between-two-appends-is-not-resumed")
 def test_a_script_is_resumed_although_a_job_lies_between_its_appends(script):
-    fail_once(script, TWO_APPENDS.format("bw.reduce(first, 'mean')"), "--dir", "job")
+    fail_once(script, """
+        first = bw.compute(sst[:1], "out.nc", append_dim="time")
+        print(float(bw.reduce(first, "mean")))
+        bw.compute(sst[1:], "out.nc", append_dim="time")
+    """, "--dir", "job")
     resumed = blockwork("resume job")
     assert resumed.stdout == "1.0\nended\n", resumed.stderr
 
