@@ -5,7 +5,7 @@ the attempts that failed, its test, what a reviewer tried against the fix, and t
 and by how likely a user is to meet it.
 The open ones are the [known issues](../../docs/known-issues.md). `tools/bug_index.py` writes this page.
 
-Of 757 bugs, 730 are fixed and 27 are open.
+Of 758 bugs, 730 are fixed and 28 are open.
 
 ## A replica counts only on evidence, and a job is done only when its own output is published
 
@@ -78,6 +78,7 @@ Of 757 bugs, 730 are fixed and 27 are open.
 | [An axis in `°E` is refused](a-degree-sign-in-units-is-refused.md) | lesser fault | 3 | open |
 | [A file that the script has just written is refused as replaced](a-new-file-is-refused-as-replaced.md) | lesser fault | 3 | open |
 | [Some files of five axes are refused, although one axis has length 1](some-files-of-five-axes-are-refused.md) | lesser fault | 3 | open |
+| [The line of progress counts each cell of a local file twice](the-progress-line-counts-each-cell-twice.md) | lesser fault | 3 | open |
 | [After arithmetic or a renaming, the census took nominal axes, or another field's map, for the grid](a-computed-dataset-falls-back-to-nominal-axes.md) | wrong answer | 1 | fixed |
 | [An array that a bucket did not list gave an empty catalog](absent-array-in-a-bucket-gives-empty-catalog.md) | wrong answer | 1 | fixed |
 | [The census copied a remote store that was gone as land, and one that was packed anew by its old scale](census-copies-a-remote-store-that-is-gone-as-land.md) | wrong answer | 1 | fixed |
