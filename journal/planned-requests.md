@@ -53,7 +53,7 @@ We first took the slow runs for short ranges. A log of the store's requests show
 
 ## A second round
 
-These figures replace those above. The gains of single changes come from one or two short runs each.
+These figures replace those above, and [a later page](backlog.md) has newer ones. The gains of single changes come from one or two short runs each.
 
 | cause | change | gain by itself |
 | --- | --- | --- |
