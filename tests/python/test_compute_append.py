@@ -92,8 +92,9 @@ def test_a_record_that_a_dead_job_had_set_aside_is_not_begun_anew(jobs, script, 
 
 @pytest.mark.parametrize("output", OUTPUTS)
 def test_in_a_bucket(s3, output):
-    for first, end in [(0, 7), (7, None)] * 2:
+    for first, end in (0, 7), (7, None), (7, None), (0, 7):
         xr.testing.assert_equal(append(record()[first:end], f"s3://bucket/{output}"), record()[:end])
+    assert np.array_equal(bw.open(f"s3://bucket/{output}")["sst"][:], record())
 
 
 @pytest.mark.parametrize("dtype, encoding", [("f8", {}), ("u8", {}), ("i4", {"_FillValue": -2**63})])
