@@ -1,0 +1,14 @@
+# A script cannot be resumed if a job has read its record between two appends
+
+Group: scripts. Kind: broken promise. Rank: 3. State: open.
+
+**Found by.** Writing a test for a finding of [an independent check of the calls on xarray](../reviews/calls-on-xarray.md). It breaks promise 55.
+
+**How it showed.** A script called `compute(append_dim=)`, gave the result to `bw.reduce`, appended again, and failed. Its resume exited with 2 at the `reduce`, since the directory "holds a job with another program".
+That check had reported the same of any job after a finished append, and of a node that starts after one. Three scripts with a single append were now resumed correctly. A late node was not tried again.
+
+**Cause.** The second append has replaced the file that the `reduce` read, so its saved result is of other input.
+
+**To avoid it.** Run the script again, in a new directory. It skips the appends that have been made.
+
+**Test.** `test_known_issues_in_python.py::test_a_script_is_resumed_although_a_job_lies_between_its_appends`, which is expected to fail.
