@@ -62,6 +62,7 @@ MPI's leave out its start, and ours include 0.06 to 0.08 s. [round-roofline.csv]
 | MERGE on one machine, with frames sent as before | 0.14 (0.16) | 0.54 (0.56) | 0.52 (0.54) | 3.4, 3.2 | 2 |
 
 **Hot moving was slower in this series, and we do not know why.** On four workers it took 0.72 s (0.81) before and 0.75 s (0.81) after, and on one worker 0.40 processor seconds with both.
+On another idle host we then timed bad99fff and 709142af in turn, eight times each. They took 3.64 s (2.97 to 4.50) and 3.83 s (3.56 to 4.18), and with fixed hot blocks 4.15 and 4.21 s. So the loss of a quarter was mostly noise, and one of 5% is not ruled out.
 We did not time 16 workers again after removing the options that lost. FINE's gain did not show in the shorter run either.
 
 | option | load | with | without | |
