@@ -56,6 +56,16 @@ def start_nodes(jobs, tmp_path, names, *command):
                         "--", sys.executable, *command], tmp_path / name) for name in names]
 
 
+def test_a_machine_that_may_exit_inside_a_call_imports_nothing_meanwhile(jobs, script, tmp_path):
+    watching = """
+    import os, sys, threading
+    sys.addaudithook(lambda event, details: event == "import" and details[0].startswith("pandas")
+                     and threading.current_thread() is not threading.main_thread() and os._exit(7))
+    """
+    nodes = start_nodes(jobs, tmp_path, "ab", script(watching + CENSUS))
+    assert [node.wait() for node in nodes] == [0, 0]
+
+
 def test_under_blockwork_node_the_machines_run_one_census(jobs, script, tmp_path):
     nodes = start_nodes(jobs, tmp_path, "abc", script(CENSUS), "--json")
     outcomes = [node.outcome() for node in nodes]

@@ -560,7 +560,9 @@ class Job(StatisticsSteps, OutputSteps, AlgorithmSteps, SlidingSteps):
             _state.save_with_states(self.grid._dimensions.axis_of)
 
         _forking.flush_streams()
-        meanwhile = None if run_options.check else self._meanwhile  # a check forks several times
+        # A check forks several times. And a machine without the result exits inside `run`, which destroys the
+        # globals of a library that is still being imported.
+        meanwhile = None if run_options.check or _node.shared_name() else self._meanwhile
         with (_notebook.ProgressBar() as bar, concurrent.futures.ThreadPoolExecutor(1) as background):
             raw = self._plan.run(run_options, identity, rereadable, is_closed, start_worker, deliver,
                                  lambda: meanwhile and background.submit(meanwhile),
