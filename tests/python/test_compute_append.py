@@ -92,8 +92,9 @@ def test_a_record_that_a_dead_job_had_set_aside_is_not_begun_anew(jobs, script, 
 
 @pytest.mark.parametrize("output", OUTPUTS)
 def test_in_a_bucket(s3, output):
-    for first, end in [(0, 7), (7, None)] * 2:
+    for first, end in (0, 7), (7, None), (7, None), (0, 7):
         xr.testing.assert_equal(append(record()[first:end], f"s3://bucket/{output}"), record()[:end])
+    assert np.array_equal(bw.open(f"s3://bucket/{output}")["sst"][:], record())
 
 
 @pytest.mark.parametrize("dtype, encoding", [("f8", {}), ("u8", {}), ("i4", {"_FillValue": -2**63})])
@@ -109,3 +110,18 @@ def test_a_part_of_another_type_does_not_round_large_integers(tmp_path, dtype, e
     assert xr.load_dataset(tmp_path / "large.nc", mask_and_scale=False).id.values.tolist() == ids.values.tolist()
     append(ids[1:2], "small.nc")
     assert append(ids[2:].astype(dtype), "small.nc").values.tolist() == [2, 3]
+
+
+def test_an_append_returns_the_same_record_in_a_resume(jobs, script):
+    path = script("""
+        import os, blockwork as bw, xarray as xr
+        sst = xr.DataArray([1., 2], {"time": [0, 1]}, name="sst")
+        print(float(bw.compute(sst[:1], "out.nc", append_dim="time").mean()))
+        bw.compute(sst[1:], "out.nc", append_dim="time")
+        assert os.path.exists("mended")
+    """)
+    failed = jobs.spawn([sys.executable, path, "--processes", "1", "--dir", "job"], jobs.folder / "job")
+    assert failed.wait() == 1 and len(stored()) == 2, failed.stderr
+    (jobs.folder / "mended").touch()
+    resumed = jobs.spawn([BLOCKWORK, "resume", "job"], failed.dir)
+    assert resumed.wait() == 0 and resumed.stdout == failed.stdout == "1.0\n", resumed.stderr
