@@ -45,9 +45,9 @@ def late_machines_get_windows(it):
            is_same=(it.home / "table.csv").read_bytes() == (it.home / "alone.csv").read_bytes())
 
 
-@scene("--commit 5 --failure-timeout 10", machines=34, ledger="etcd")
+@scene("marked --commit 5 --failure-timeout 10", machines=34, ledger="etcd")
 def a_large_partition(it):
-    """Both sides reach the ledger. The smaller has the coordinator, and the larger a replica of every block."""
+    """Both sides reach the ledger. The smaller has the coordinator, and the larger a replica of everything."""
     it.begin()
     it.more_commits(3)
     status, holders = it.status(), {}
@@ -64,7 +64,8 @@ def a_large_partition(it):
         if len(smaller) < size and not any(pair <= smaller | {machine} for pair in pairs):
             smaller.add(machine)
     larger = [machine for machine in it.machines if machine not in smaller]
-    it.fault("split")
+    assert len(pairs) == 25, "the scene could not be set"
+    it.fault("split", holders={int(id): sorted(map(str, pair)) for id, pair in zip(holders, pairs)})
     heal = it.cluster.cut(smaller, larger)
     it.wait(lambda: set(it.alive()) == {machine.name for machine in larger}, 150)
     it.saw("a large partition", goes_on=it.more_commits(), alive=sorted(it.alive()), smaller=len(smaller),

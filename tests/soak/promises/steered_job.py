@@ -60,6 +60,8 @@ job.leave_out_of_fingerprint("machine")
 job.load(lambda block: {"h": block.id, "turns": 0}, **({} if "once" in words else {"rereadable": True}))
 if "field" in words:
     job.write_field("s3://bucket/field.zarr", cells=lambda _, block: np.random.default_rng(block.id).random(8000))
+if "marked" in words:  # Merged values are saved like one more block, which may have holders of its own.
+    job.merge(lambda state: b"<state %05d after %07d>" % (COUNT, 0), max)
 with job.repeat_while(lambda now: not os.path.exists(f"{folder}/steer/go")):
     job.each(work)
     job.exchange(job.grid.links(targets), send, receive)
