@@ -287,3 +287,4 @@ These pages record what reviewers found. They are not decisions.
 | [pools-and-changed-tests](reviews/pools-and-changed-tests.md) | A model's independent check of pools, which found five wrong answers, and its reading of the fault tests that changed with notices and lasting copies. |
 | [fleets](reviews/fleets.md) | A model's independent check of notices, lasting copies and redo under faults. No answer was wrong, but an outage could cost the lasting copy. |
 | [last-changes](reviews/last-changes.md) | A model's second reading of the last changes, of their tests, and of the old reproducers that no longer pass. Two tests had to be made strict again, and two stay looser. |
+| [last-seeds](reviews/last-seeds.md) | 200,000 new seeds of the simulator. No answer was wrong, but 12 failed, for seven causes. |

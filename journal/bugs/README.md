@@ -5,13 +5,17 @@ the attempts that failed, its test, what a reviewer tried against the fix, and t
 and by how likely a user is to meet it.
 The open ones are the [known issues](../../docs/known-issues.md). `tools/bug_index.py` writes this page.
 
-Of 758 bugs, 730 are fixed and 28 are open.
+Of 764 bugs, 730 are fixed and 34 are open.
 
 ## A replica counts only on evidence, and a job is done only when its own output is published
 
 | bug | kind | rank | state |
 | --- | --- | --- | --- |
+| [A commit that was set aside is taken up again from a copy that was never synced](a-commit-is-taken-up-again-from-an-unsynced-copy.md) | broken promise | 2 | open |
 | [A lone survivor runs rounds on one-off input that has no second copy](a-lone-survivor-runs-on-input-with-no-second-copy.md) | broken promise | 3 | open |
+| [If only the plan state is lost, the status names the wrong holders](a-lost-plan-state-is-reported-as-all-blocks.md) | broken promise | 3 | open |
+| [Under a long failure timeout, a job goes back although a holder has restarted](a-restarted-holder-is-not-awaited-under-a-long-timeout.md) | broken promise | 3 | open |
+| [One failed read drops a replica of the commit that is set aside](one-failed-read-drops-a-replica-that-is-set-aside.md) | failed check | 3 | open |
 | [A finished job that was run again on new machines exited with 0 and wrote nothing](a-job-that-is-run-again-exits-0-with-no-output.md) | wrong answer | 1 | fixed |
 | [A resume without its ledger deleted a result that had not been delivered](absent-ledger-deletes-an-undelivered-result.md) | lost data | 1 | fixed |
 | [Committed output had one copy on local machines](committed-output-has-only-one-copy.md) | lost data | 1 | fixed |
@@ -599,6 +603,8 @@ Of 758 bugs, 730 are fixed and 28 are open.
 
 | bug | kind | rank | state |
 | --- | --- | --- | --- |
+| [A job alternates between a machine that hangs and one that is full](a-job-alternates-between-a-hanging-machine-and-a-full-one.md) | failed check | 3 | open |
+| [A pause for lack of room is interrupted every two seconds](a-pause-for-room-is-interrupted-every-two-seconds.md) | failed check | 3 | open |
 | [A standby that is paused for a moment loses the coordinator's role to the next in line](a-paused-standby-loses-the-role-to-the-next-in-line.md) | broken promise | 3 | open |
 | [A replica that fetches one piece at a time is not repaired within the checker's limit](a-repair-of-one-piece-at-a-time-is-slow.md) | failed check | 3 | open |
 | [If all machines get notice and a window outlasts the grace, none is told that it may stop](a-window-that-outlasts-the-grace-gets-no-verdict.md) | failed check | 3 | open |

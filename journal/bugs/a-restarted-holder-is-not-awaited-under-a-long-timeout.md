@@ -1,0 +1,15 @@
+# Under a long failure timeout, a job goes back although a holder has restarted
+
+Group: commits. Kind: broken promise. Rank: 3. State: open.
+
+**Found by.** The simulator's seed 46728580665 at 8a484968.
+
+**How it showed.** The failure timeout was 40 s. Six of seven machines restarted, and one took over from the old coordinator. The two holders of a shard never reached the new one; the one that we traced was still dialling the old one 36 s later. By then the job had paused for 20 s, and went back to its input.
+
+**Cause.** The product. By the code, a node that is no successor reads the ledger only near the end of the failure timeout, but the wait before a redo does not grow with that timeout. It costs the time to compute the work again.
+
+**Attempts.** None was built. A node whose coordinator refuses its connections could read the ledger sooner.
+
+**To avoid it.** Give `--on-loss wait`.
+
+**Test.** `OpenSeed.ARestartedHolderIsAwaitedUnderALongTimeout`, which runs seed 46728580665 and is expected to fail.
