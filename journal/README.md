@@ -40,6 +40,7 @@ The tables below list every page. [docs/performance.md](../docs/performance.md) 
 | page | what it has |
 | --- | --- |
 | [results](results.md) | Each target for speed and memory on one host, met or missed, and the gain since the first working version. |
+| [yardstick-at-the-end](yardstick-at-the-end.md) | The latest runs of the seven loads beside version 0.1.0, and of the 3 TB on one host. Tiny blocks may have become slower. |
 | [after-the-watchers](after-the-watchers.md) | The 3 TB through a death on one host, and seven smaller loads, beside version 0.1.0. Most targets for speed are still missed. |
 | [sliding-on-256-machines](sliding-on-256-machines.md) | The sliding 3 TB census on 256 small machines, through three kinds of death. The writer is now the limit. |
 | [3-tb-on-1000-machines](3-tb-on-1000-machines.md) | The 3 TB census through a death on 256 and on 1,000 machines, to one CSV and to Parquet. |
