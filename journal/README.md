@@ -43,7 +43,7 @@ The tables below list every page. [docs/performance.md](../docs/performance.md) 
 | [yardstick-at-the-end](yardstick-at-the-end.md) | The latest runs of the seven loads beside version 0.1.0, and of the 3 TB on one host. Tiny blocks may have become slower. |
 | [after-the-watchers](after-the-watchers.md) | The 3 TB through a death on one host, and seven smaller loads, beside version 0.1.0. Most targets for speed are still missed. |
 | [sliding-on-256-machines](sliding-on-256-machines.md) | The sliding 3 TB census on 256 small machines, through three kinds of death. The writer is now the limit. |
-| [3-tb-on-1000-machines](3-tb-on-1000-machines.md) | The 3 TB census through a death on 256 and on 1,000 machines, to one CSV and to Parquet. |
+| [3-tb-on-1000-machines](3-tb-on-1000-machines.md) | The 3 TB census through a death on 256 and 481 machines, to one CSV and to Parquet. It has not run on 1,000. |
 | [32-years-at-full-size](32-years-at-full-size.md) | All 11,688 daily files on 64 machines that come and go, beside a measured floor. |
 | [a-windows-way](a-windows-way.md) | What a computed window waits for on uneven machines, and how a job that slides ends. |
 | [against-mpi](against-mpi.md) | Each drill beside hand-written MPI, met or missed, and why. |
@@ -288,4 +288,5 @@ These pages record what reviewers found. They are not decisions.
 | [pools-and-changed-tests](reviews/pools-and-changed-tests.md) | A model's independent check of pools, which found five wrong answers, and its reading of the fault tests that changed with notices and lasting copies. |
 | [fleets](reviews/fleets.md) | A model's independent check of notices, lasting copies and redo under faults. No answer was wrong, but an outage could cost the lasting copy. |
 | [last-changes](reviews/last-changes.md) | A model's second reading of the last changes, of their tests, and of the old reproducers that no longer pass. Two tests had to be made strict again, and two stay looser. |
+| [last-audit](reviews/last-audit.md) | A model's independent audit of all promises. No job under faults gave a wrong answer, but a late append had cut a later one back. |
 | [last-seeds](reviews/last-seeds.md) | 200,000 new seeds of the simulator. No answer was wrong, but 12 failed, for seven causes. |

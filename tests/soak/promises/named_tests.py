@@ -107,6 +107,9 @@ TESTS = {
 
 # The pages of journal/bugs that are open, or once were, and the promises that they break.
 BROKEN_BY = {
+    "a-commit-is-taken-up-again-from-an-unsynced-copy": [28],
+    "a-lost-plan-state-is-reported-as-all-blocks": [56],
+    "a-restarted-holder-is-not-awaited-under-a-long-timeout": [57],
     "a-bare-page-that-is-always-cut-drops-snapshots": [6, 91],
     "a-c-grid-without-the-maps-of-its-cells-gets-other-coordinates": [6, 94],
     "a-cached-or-exported-fact-of-one-launch-refuses-a-resume": [61],
