@@ -92,3 +92,38 @@ It ran on four cores, on commits of the hour before, while the new scenes were b
 | `tests/audit/trials.py`, stopped by a time limit | 6190 | 6 of 8 | 120 | no breach in those six |
 
 At first no fault met one of Parquet's errands, since the catalog's pieces were small, and the scene passed all the same. Each fault's name now says whether it met one, and the pieces are larger.
+
+## The recheck of a4928e17
+
+Everything above is about 8a484968 or earlier. Another model, which wrote none of the code, then checked a4928e176c54a27522fc931c9deae58e8ae6d6fc.
+By `git diff`, the product differs only in one condition of `python/blockwork/_plans/_job.py`, so the compiled parts were not rebuilt. Each run was made once, on eight cores of a busy host.
+
+| what | first seed | trials | faults | outcome |
+| --- | --- | --- | --- | --- |
+| `promises.sh` for 240 s, on 3 to 8 machines | 630000 | 16 | 249 | passes: 63 promises kept, and 100 not checked |
+| of those, the library's seven Python calls on nodes | | 8 | 157 | passes |
+| `pool.sh` for 150 s | 630000 | 225 calls | 41 | passes, and rejects its 9 doctored records |
+| the tests of both fixes, and of a census on nodes | | 4 | | pass |
+| the test of a4928e17, with the older `_job.py` | | 1 | | fails, as it should |
+| appends stopped by `DRAFT_STOP_AT_NAME` or `DRAFT_STOP_AT_SYNC` | | 4 | 4 | **three lose a confirmed output**; see F and G |
+
+### The second reading
+
+| change | verdict |
+| --- | --- |
+| a4928e17 | Right. A node, which may exit inside `run`, no longer imports on a thread. The one with the result now imports after the job; that time was not measured. |
+| d57458c8, the fix of A | Right for two appends with different notes: each marks, withdraws and then checks, so one loses its draft or sees the other's output. By the code both may lose their drafts, which costs only time. It does not cover F or G. |
+| `a_large_partition` | Right, and as strict. Its rule, sizes and limits are unchanged, and it now asserts that it found all 25 sets of holders. Its job gains one merge, which carries the mark. |
+| `jobs_share_a_ledger` | Right, and as strict for the record and the registers. It leaves out only `lasting-` folders, whose removal [the guide](../../docs/cloud.md) states. |
+| the assertion in `named_tests.py` | **Less strict.** Some bugs do break no promise, but a page's kind now decides that unread. It excused 13 open pages. An explicit empty entry in `BROKEN_BY` for each would keep the check. |
+
+By their pages, three of those 13 go against a promise that is called kept above:
+[a big-endian filter](../bugs/a-big-endian-filter-is-called-an-unknown-codec.md) against 127, [a repeated append](../bugs/a-node-repeats-the-last-append.md) against 135, and arguably [a forbidden key](../bugs/a-forbidden-key-is-noticed-only-at-the-end.md) against 125.
+The verdicts above also do not count the bugs that [the 200,000 seeds](last-seeds.md) found.
+
+**F. An append that wakes late still cuts back a census that ran without `--append`.** A CSV had 5 days, and an append to 7 was stopped just before its rename. A plain census of 10 days wrote 324 rows, and exited with 0.
+The append woke, left 222 rows, and exited with 0 too. Only a writer with a condition withdraws its rivals' drafts. Stopped before its last check, the append rightly failed. This breaks promise 10, and is open.
+
+**G. Two appends of the same times with other values both succeed.** One `compute(append_dim="time")` of ones to a NetCDF file was stopped. Another appended twos at the same times, and returned. The first woke, replaced them with ones, and returned too.
+That also happened when it was stopped before its last check, so it needs no narrow gap. The note of `succession_of` covers the earlier stamp and the times, but not the values, so each takes the other's output for its own.
+[The guide](../../docs/compute.md) says that one of the two fails. This breaks promise 10, and is open.
