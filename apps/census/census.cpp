@@ -104,6 +104,9 @@ void add_input_options(CLI::App& app, bw::ModelOptions& input) {
                "take the snapshots as given, although their dates fall, repeat or differ");
   app.add_flag("--ignore-valid-range", input.ignore_valid_range,
                "use the values outside a variable's valid_range, as xarray does");
+  app.add_flag("--apply-valid-range", input.apply_valid_range,
+               "take those values as missing, as netCDF4 does")
+      ->excludes("--ignore-valid-range");
 }
 
 struct Request {

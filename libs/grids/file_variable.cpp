@@ -68,8 +68,10 @@ void read_part(const Variable& map, const Box& box, double* out) {
   }
   for (const ChunkView& view : map.view(box)) {
     for (Coords cell = view.box.lower; cell[0] < view.box.upper[0]; ++cell[0]) {
-      view.encoding->unpack(view.at(cell), view.box.shape()[1],
-                            out + (cell[0] - box.lower[0]) * columns + cell[1] - box.lower[1]);
+      const std::int64_t count = view.box.shape()[1];
+      double* const row = out + (cell[0] - box.lower[0]) * columns + cell[1] - box.lower[1];
+      if (view.encoding->unpack(view.at(cell), count, row))
+        map.check_valid_range(*view.encoding, view.at(cell), cell, count);
     }
   }
 }

@@ -29,8 +29,10 @@ class Plane {
     const std::int64_t all_rows = all.shape()[ModelAxes::y_axis];
     rows = std::clamp<std::int64_t>(max_cells / columns, 1, all_rows);
     first_row = row ? std::min(*row, all_rows - rows) : (all_rows - rows) / 2;
+    // The valid range is checked by the job, which knows where the land is.
     cells_ = all.sample<double>(
-        {{0, 0, first_row, first_column}, {1, 1, first_row + rows, first_column + columns}});
+        {{0, 0, first_row, first_column}, {1, 1, first_row + rows, first_column + columns}},
+        [](const Coords&) { return false; });
     values_ = cells_.values();
   }
 

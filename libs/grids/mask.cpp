@@ -37,12 +37,14 @@ Variable values_of(const FileVariable& mask, const FileVariable& u, std::int64_t
                           mask.describe(), levels, rows, columns));
 }
 
-// Whether `holds` for a value of the first snapshot, in the first `levels` levels.
+// Whether `holds` for a value of the first snapshot, in the first `levels` levels. The valid range
+// is checked by the job, which knows where the land is.
 bool any_value(const Variable& values, std::int64_t levels, const auto& holds) {
   for (std::int64_t k = 0; k < levels; ++k) {
     const auto in_strip = [&](std::int64_t first, std::int64_t end) {
       const Array<double> strip =
-          values.sample<double>({{0, k, first, 0}, {1, k + 1, end, values.shape()[x_axis]}});
+          values.sample<double>({{0, k, first, 0}, {1, k + 1, end, values.shape()[x_axis]}},
+                                [](const Coords&) { return false; });
       return std::ranges::any_of(strip.values(), holds);
     };
     if (any_strip(values.shape()[y_axis], in_strip)) return true;

@@ -23,6 +23,15 @@ void for_each_run(const Coordinate1D& axis, std::int64_t first, std::int64_t end
 
 }  // namespace
 
+Variable::CellFilter StoredPart::as_stored(const Variable::CellFilter& filter) const {
+  if (!filter) return {};
+  return [&filter, rows = row_shift, columns = column_shift](Coords cell) {
+    cell[y_axis] += rows;
+    cell[x_axis] += columns;
+    return filter(cell);
+  };
+}
+
 Coords ModelAxes::shape() const {
   return {snapshots, std::ssize(depth.values), std::ssize(y.values), std::ssize(x.values)};
 }

@@ -27,10 +27,11 @@ void for_each_row(const Box& box, const auto& visit) {
 // `convert(value)` of each value, and NaN outside the variable.
 template <class T>
 Array<T> read_wrapped(const ModelAxes& axes, const Variable& variable, const Box& box,
-                      const auto& convert) {
+                      const auto& convert, const Variable::CellFilter& matters = {}) {
   Array<T> values(box, NAN);
   for (const StoredPart& stored : axes.stored_parts(variable, box)) {
-    const Array<T> part = variable.read<T>(stored.box);
+    Array<T> part(stored.box);
+    variable.read_unpacked(part.cells(), stored.box, stored.as_stored(matters));
     const std::int64_t west = stored.box.lower[x_axis];
     for_each_row(stored.box, [&](std::int64_t t, std::int64_t k, std::int64_t j) {
       std::ranges::transform(std::span(&part(t, k, j, west), stored.box.shape()[x_axis]),
@@ -48,7 +49,8 @@ Array<float> read_field(const ModelGrid& model, std::size_t field, const Box& ce
     value *= stored.scale;
     return model.stagger != Stagger::none && !std::isfinite(value) ? 0 : value;
   };
-  return read_wrapped<float>(model.axes, stored.values, model.cells_read(field, cells), convert);
+  const Box box = model.cells_read(field, cells);
+  return read_wrapped<float>(model.axes, stored.values, box, convert, model.sea_filter(field, box));
 }
 
 std::array<Array<float>, 2> read_on_cells(const ModelGrid& model, const Box& cells) {
@@ -119,6 +121,27 @@ void check_no_fill(const ModelField& field, const Array<float>& component) {
 }
 
 }  // namespace
+
+Variable::CellFilter ModelGrid::sea_filter(std::size_t field, const Box& box) const {
+  // A face lies between the cell that has its indices and the one `across` from that.
+  const auto axis = field == 0 ? x_axis : y_axis;
+  const int across = stagger == Stagger::none ? 0 : stagger == Stagger::after ? 1 : -1;
+  return [=, this, sea = std::optional<Array<float>>()](const Coords& cell) mutable {
+    if (!sea) {
+      Box cells = box;
+      (across < 0 ? cells.lower : cells.upper)[axis] += across;
+      sea.emplace(cells, 0.0F);
+      if (mask) apply_mask(axes, *mask, *sea);
+      if (axes.curvilinear) mark_unusable(*axes.curvilinear, *sea);
+    }
+    const auto is_sea = [&known = *sea](const Coords& at) {
+      return !std::isnan(known(at[0], at[1], at[2], at[3]));
+    };
+    Coords beyond = cell;
+    beyond[axis] += across;
+    return is_sea(cell) || is_sea(beyond);
+  };
+}
 
 std::array<Array<float>, 2> ModelGrid::velocities(const Box& cells) const {
   if (has_heights()) throw std::invalid_argument("velocities are made from u and v, not a height");

@@ -41,7 +41,7 @@ template <class T, bool Swapped>
 }
 
 template <class T, bool Swapped, class Real>
-BW_KERNEL void unpack_as(std::span<const T> missing, std::optional<std::pair<T, T>> valid,
+BW_KERNEL bool unpack_as(std::span<const T> missing, std::optional<std::pair<T, T>> valid,
                          double scale, double offset, const std::byte* __restrict stored,
                          std::int64_t count, Real* __restrict values) {
   constexpr Real nan = std::numeric_limits<Real>::quiet_NaN();
@@ -63,21 +63,24 @@ BW_KERNEL void unpack_as(std::span<const T> missing, std::optional<std::pair<T, 
   } else {
     convert_with([=](T value) { return static_cast<double>(value) * scale + offset; });
   }
-  const auto mark_if = [&](auto is_missing) __attribute__((always_inline)) {
-    for_each_index(
-        count, [&](std::int64_t i) __attribute__((always_inline)) {
-          values[i] = is_missing(load<T, Swapped>(stored, i)) ? nan : values[i];
-        });
-  };
-  if (valid) {
-    mark_if([range = *valid](T value) { return (value < range.first) | (value > range.second); });
-  }
   for (const T absent : missing.subspan(has_fill ? 1 : 0)) {
     if (std::isnan(absent) || absent == fill) continue;  // NaN equals no cell, and stays what it is
-    // A fill value mostly lies outside the range, so a range costs no further pass.
-    if (valid && (absent < valid->first || absent > valid->second)) continue;
-    mark_if([absent](T value) { return value == absent; });
+    for_each_index(
+        count, [&](std::int64_t i) __attribute__((always_inline)) {
+          values[i] = load<T, Swapped>(stored, i) == absent ? nan : values[i];
+        });
   }
+  if (!valid) return false;
+  int has_outliers = 0;
+  for_each_index(
+      count, [&, range = *valid ](std::int64_t i) __attribute__((always_inline)) {
+        const T value = load<T, Swapped>(stored, i);
+        const Real unpacked = values[i];
+        const int is_outside = (value < range.first) | (value > range.second);
+        has_outliers |= is_outside & static_cast<int>(!std::isnan(unpacked));
+        values[i] = is_outside != 0 ? nan : unpacked;
+      });
+  return has_outliers != 0;
 }
 
 template <class T>
@@ -109,15 +112,16 @@ auto with_cell_type(const Encoding& encoding, auto function) {
 }
 
 template <class Real>
-void unpack_cells(const Encoding& encoding, const std::byte* stored, std::int64_t count,
+bool unpack_cells(const Encoding& encoding, const std::byte* stored, std::int64_t count,
                   Real* values) {
-  with_cell_type(encoding, [&]<class T, class Swapped>(std::span<const T> missing, Swapped) {
+  return with_cell_type(encoding, [&]<class T, class Swapped>(std::span<const T> missing, Swapped) {
     std::optional<std::pair<T, T>> valid;
     if (std::isfinite(encoding.valid_min) || std::isfinite(encoding.valid_max)) {
       valid = {nearest<T>(encoding.valid_min), nearest<T>(encoding.valid_max)};
     }
-    unpack_as<T, Swapped::value>(missing, valid, encoding.scale, encoding.offset, stored, count,
-                                 values);
+    return unpack_as<T, Swapped::value>(missing, valid, encoding.scale, encoding.offset, stored,
+                                        count, values) &&
+           !encoding.is_range_trusted;
   });
 }
 
@@ -127,12 +131,25 @@ std::int64_t Encoding::cell_bytes() const {
   return std::visit([]<class T>(const std::vector<T>&) { return sizeof(T); }, missing);
 }
 
-void Encoding::unpack(const std::byte* stored, std::int64_t count, float* values) const {
-  unpack_cells(*this, stored, count, values);
+bool Encoding::unpack(const std::byte* stored, std::int64_t count, float* values) const {
+  return unpack_cells(*this, stored, count, values);
 }
 
-void Encoding::unpack(const std::byte* stored, std::int64_t count, double* values) const {
-  unpack_cells(*this, stored, count, values);
+bool Encoding::unpack(const std::byte* stored, std::int64_t count, double* values) const {
+  return unpack_cells(*this, stored, count, values);
+}
+
+std::vector<std::pair<std::int64_t, double>> Encoding::contradictions(const std::byte* stored,
+                                                                      std::int64_t count) const {
+  std::vector<double> valid(count);
+  if (!unpack(stored, count, valid.data())) return {};
+  std::vector<double> all(count);
+  Encoding{missing, scale, offset, swapped, is_unsigned}.unpack(stored, count, all.data());
+  std::vector<std::pair<std::int64_t, double>> found;
+  for (std::int64_t i = 0; i < count; ++i) {
+    if (std::isnan(valid[i]) && std::isfinite(all[i])) found.emplace_back(i, all[i]);
+  }
+  return found;
 }
 
 }  // namespace bw

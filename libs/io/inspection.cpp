@@ -346,7 +346,7 @@ std::vector<std::shared_ptr<const FileIndex>> Opening::inspect(
   for (FileIndex& index : inspect_files(paths, number_, files_)) {
     index.opening = number_;
     note_packings_of(index);
-    if (outside_ == OutsideValidRange::kept) forget_valid_ranges(index);
+    settle_valid_ranges(index, outside_);
     indexes.push_back(std::make_shared<const FileIndex>(std::move(index)));
   }
   return indexes;

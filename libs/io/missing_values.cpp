@@ -152,8 +152,10 @@ void set_missing_values(Storage& storage, const VariableInfo& variable) {
   set_valid_range(storage.encoding, variable);
 }
 
-void forget_valid_ranges(FileIndex& file) {
+void settle_valid_ranges(FileIndex& file, OutsideValidRange outside) {
   for (Storage& storage : file.storage) {
+    storage.encoding.is_range_trusted = outside == OutsideValidRange::missing;
+    if (outside != OutsideValidRange::kept) continue;
     storage.encoding.valid_min = -infinity;
     storage.encoding.valid_max = infinity;
   }

@@ -17,7 +17,8 @@ struct Packing {
   }
 
   Encoding with_the_rest_of(const Encoding& usual) const {
-    return {usual.missing, scale, offset, usual.swapped, is_unsigned, valid_min, valid_max};
+    return {usual.missing, scale,     offset,    usual.swapped,
+            is_unsigned,   valid_min, valid_max, usual.is_range_trusted};
   }
 
   friend bool operator==(const Packing&, const Packing&) = default;

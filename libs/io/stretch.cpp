@@ -227,7 +227,7 @@ Bytes Stretch::inspect(std::size_t file) const {
   const ListedFile& listed = files_[file];
   const auto index = std::make_shared<FileIndex>(read_header(file));
   index->opening = opening;
-  if (outside_ == OutsideValidRange::kept) forget_valid_ranges(*index);
+  settle_valid_ranges(*index, outside_);
   if (const std::string what = difference(index, file); !what.empty()) {
     refuse(listed.path, fmt::format("has {}{}", what, detail::words_of_a_wrong_presumption));
   }

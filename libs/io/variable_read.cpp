@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <blockwork/detail/worker_context.hpp>
+#include <mutex>
 
 #include "base/threads.hpp"
 #include "io/cache/chunk_reader.hpp"
@@ -15,7 +16,8 @@
 namespace bw {
 namespace {
 
-// Calls `convert(encoding, stored, count, out)` for each row of the view, with adjacent cells.
+// Calls `convert(encoding, stored, first, count, out)` for each row of the view, with adjacent
+// cells.
 void convert_rows(const ChunkView& view, const detail::Cells& values, auto convert) {
   const int last = view.box.lower.size() - 1;
   const ChunkView target{
@@ -30,7 +32,7 @@ void convert_rows(const ChunkView& view, const detail::Cells& values, auto conve
       io::gather_cells(stored, view.strides[last], count, cell_bytes, gathered.data());
       stored = gathered.data();
     }
-    convert(*view.encoding, stored, count, values.data + (target.at(cell) - target.first));
+    convert(*view.encoding, stored, cell, count, values.data + (target.at(cell) - target.first));
   });
 }
 
@@ -85,9 +87,27 @@ std::size_t threads_to_sample(std::span<const io::ChunkPart> parts) {
   return std::clamp<std::int64_t>((64 << 20) / parts[0].chunk.decoded_bytes(), 1, 32);
 }
 
+// Gives `read` the function that unpacks a row, which it may call from several threads. A filter
+// may read other variables, so it is asked only when no chunk is held any more.
 template <class Real>
-void unpack(const Encoding& encoding, const std::byte* stored, std::int64_t count, void* out) {
-  encoding.unpack(stored, count, static_cast<Real*>(out));
+void unpack_rows(const Variable& variable, const Variable::CellFilter& matters, const auto& read) {
+  struct Row {
+    Encoding encoding;
+    std::vector<std::byte> stored;
+    Coords first;
+    std::int64_t count;
+  };
+  std::mutex mutex;
+  std::vector<Row> doubtful;
+  read([&](const Encoding& encoding, const std::byte* stored, const Coords& first,
+           std::int64_t count, void* out) {
+    if (!encoding.unpack(stored, count, static_cast<Real*>(out))) return;
+    if (!matters) return variable.check_valid_range(encoding, stored, first, count);
+    const std::scoped_lock lock(mutex);
+    doubtful.push_back({encoding, {stored, stored + count * encoding.cell_bytes()}, first, count});
+  });
+  for (const Row& row : doubtful)
+    variable.check_valid_range(row.encoding, row.stored.data(), row.first, row.count, matters);
 }
 
 template <class Word>
@@ -100,30 +120,57 @@ void swap_bytes(const std::byte* stored, std::int64_t count, std::byte* out) {
 
 }  // namespace
 
-void Variable::read_unpacked(const detail::Cells& values, const Box& box) const {
-  if (values.cell_bytes == sizeof(float)) return read_rows(*this, values, box, unpack<float>);
-  if (values.cell_bytes == sizeof(double)) return read_rows(*this, values, box, unpack<double>);
+void Variable::check_valid_range(const Encoding& encoding, const std::byte* stored,
+                                 const Coords& first, std::int64_t count,
+                                 const CellFilter& matters) const {
+  for (const auto& [index, value] : encoding.contradictions(stored, count)) {
+    Coords cell = first;
+    cell[cell.size() - 1] += index;
+    if (matters && !matters(cell)) continue;
+    const double one = encoding.valid_min * encoding.scale + encoding.offset;
+    const double other = encoding.valid_max * encoding.scale + encoding.offset;
+    io::refuse(
+        path_at(cell),
+        fmt::format("'{}' holds {:.8g}, which is outside its valid range of {:.8g} to {:.8g}; "
+                    "give --ignore-valid-range if the range is wrong, as it may be after files "
+                    "were joined, or "
+                    "--apply-valid-range if such values are missing (ignore_valid_range and "
+                    "apply_valid_range in Python, OutsideValidRange in C++)",
+                    info().name, value, std::min(one, other), std::max(one, other)));
+  }
+}
+
+void Variable::read_unpacked(const detail::Cells& values, const Box& box,
+                             const CellFilter& matters) const {
+  const auto read = [&](const auto& unpack) { read_rows(*this, values, box, unpack); };
+  if (values.cell_bytes == sizeof(float)) return unpack_rows<float>(*this, matters, read);
+  if (values.cell_bytes == sizeof(double)) return unpack_rows<double>(*this, matters, read);
   throw std::invalid_argument("values are unpacked to float or double");
 }
 
 template <std::floating_point T>
-Array<T> Variable::sample(const Box& box) const {
-  if (io::is_supplied(*layout_)) return read<T>(box);
+Array<T> Variable::sample(const Box& box, const CellFilter& matters) const {
   Array<T> values(box);
+  if (io::is_supplied(*layout_)) {
+    read_unpacked(values.cells(), box, matters);
+    return values;
+  }
   const std::vector<io::ChunkPart> parts = layout_->chunks_in(box);
-  in_parallel(parts.size(), threads_to_sample(parts), [&](std::size_t i) {
-    const io::ChunkPart& part = parts[i];
-    const io::StoredArray& array = *part.chunk.array;
-    const Bytes stored(part.span_bytes());
-    array.load_range(part.chunk.index, part.offset, {stored.data(), stored.size()});
-    convert_rows({part.box, stored.data(), part.strides, &array.encoding_of(part.chunk.index)},
-                 values.cells(), unpack<T>);
+  unpack_rows<T>(*this, matters, [&](const auto& unpack) {
+    in_parallel(parts.size(), threads_to_sample(parts), [&](std::size_t i) {
+      const io::ChunkPart& part = parts[i];
+      const io::StoredArray& array = *part.chunk.array;
+      const Bytes stored(part.span_bytes());
+      array.load_range(part.chunk.index, part.offset, {stored.data(), stored.size()});
+      convert_rows({part.box, stored.data(), part.strides, &array.encoding_of(part.chunk.index)},
+                   values.cells(), unpack);
+    });
   });
   return values;
 }
 
-template Array<float> Variable::sample(const Box&) const;
-template Array<double> Variable::sample(const Box&) const;
+template Array<float> Variable::sample(const Box&, const CellFilter&) const;
+template Array<double> Variable::sample(const Box&, const CellFilter&) const;
 
 void Variable::read_stored(const detail::Cells& values, const Box& box, DataType type) const {
   const std::int64_t cell_bytes = io::bytes_of(type);
@@ -142,15 +189,15 @@ void Variable::read_stored(const detail::Cells& values, const Box& box, DataType
   const auto swap = cell_bytes == 2   ? swap_bytes<std::uint16_t>
                     : cell_bytes == 4 ? swap_bytes<std::uint32_t>
                                       : swap_bytes<std::uint64_t>;
-  read_rows(
-      *this, values, box,
-      [&](const Encoding& encoding, const std::byte* stored, std::int64_t count, std::byte* out) {
-        if (encoding.swapped && cell_bytes > 1) {
-          swap(stored, count, out);
-        } else {
-          std::memcpy(out, stored, count * cell_bytes);
-        }
-      });
+  read_rows(*this, values, box,
+            [&](const Encoding& encoding, const std::byte* stored, const Coords& /*first*/,
+                std::int64_t count, std::byte* out) {
+              if (encoding.swapped && cell_bytes > 1) {
+                swap(stored, count, out);
+              } else {
+                std::memcpy(out, stored, count * cell_bytes);
+              }
+            });
 }
 
 }  // namespace bw

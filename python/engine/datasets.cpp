@@ -129,6 +129,10 @@ void bind_dataset(nb::module_& module) {
           "ignoring_valid_range",
           [](const Names& paths) { return bw::Dataset(paths, bw::OutsideValidRange::kept); },
           nb::call_guard<Interruptible>())
+      .def_static(
+          "applying_valid_range",
+          [](const Names& paths) { return bw::Dataset(paths, bw::OutsideValidRange::missing); },
+          nb::call_guard<Interruptible>())
       .def("files", [](const bw::Dataset& self) { return self.files(); })
       .def("variable_names", &bw::Dataset::variable_names)
       .def("variable",

@@ -20,7 +20,8 @@ bw::Values values_in(const bw::Bytes& cells, const bw::Box& box) {
 }
 
 template <class T>
-bw::Values read_stored(const bw::Variable& variable, const Axes& axes, const bw::Box& slice) {
+bw::Values read_stored(const bw::Variable& variable, const Axes& axes, const bw::Box& slice,
+                       const bw::Variable::CellFilter& is_sea) {
   const bw::Bytes cells(slice.cells() * sizeof(T));
   if (!axes.x.places.empty() || !axes.y.places.empty()) {  // there may be a hole
     std::fill_n(reinterpret_cast<T*>(cells.data()), slice.cells(), NAN);
@@ -32,7 +33,7 @@ bw::Values read_stored(const bw::Variable& variable, const Axes& axes, const bw:
       (*corner)[y_axis] -= part.row_shift;
       (*corner)[x_axis] -= part.column_shift;
     }
-    variable.read_unpacked({moved, sizeof(T), cells.data()}, part.box);
+    variable.read_unpacked({moved, sizeof(T), cells.data()}, part.box, part.as_stored(is_sea));
   }
   return values_in<T>(cells, slice);
 }
@@ -50,8 +51,20 @@ bw::Values read_velocity(Source& source, int component, const bw::Box& slice) {
 
 bw::Values read_measured(Source& source, const MeasuredField& field, const bw::Box& slice) {
   if (!field.values) return read_velocity(source, field.name == "u" ? 0 : 1, slice);
-  return field.values->fits_float() ? read_stored<float>(*field.values, source.axes(), slice)
-                                    : read_stored<double>(*field.values, source.axes(), slice);
+  std::vector<float> velocities;  // which show the land, and are read only if that is asked for
+  const bw::Variable::CellFilter is_sea = [&](const bw::Coords& cell) {
+    const Rect rect = Rect::of(slice);
+    if (velocities.empty()) {
+      velocities.resize(2 * rect.cells());
+      unpack_rect(*source.open(slice, slice.lower[time_axis]), slice.lower[depth_axis], rect, false,
+                  {velocities.data(), &velocities[rect.cells()]});
+    }
+    return !std::isnan(velocities[(cell[y_axis] - rect.first_row) * rect.columns + cell[x_axis] -
+                                  rect.first_column]);
+  };
+  return field.values->fits_float()
+             ? read_stored<float>(*field.values, source.axes(), slice, is_sea)
+             : read_stored<double>(*field.values, source.axes(), slice, is_sea);
 }
 
 void prefetch_measured(const Source& source, const bw::Box& box) {

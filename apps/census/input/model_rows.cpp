@@ -18,7 +18,7 @@ bw::Box stored_box(const ModelGrid& model, const bw::Variable& values, bw::Box b
 }
 
 ModelRows::ModelRows(const ModelGrid& model, const bw::Variable& variable)
-    : axes_(model.axes), variable_(variable) {}
+    : model_(model), variable_(variable) {}
 
 // A few columns at a time, so that the lines of the cache that hold them serve for several rows.
 void ModelRows::Part::put_in_rows() {
@@ -48,7 +48,7 @@ void ModelRows::Part::put_in_rows() {
 
 void ModelRows::select(const bw::Box& cells, ValueRange* range) {
   std::vector<Part> parts;
-  for (const bw::StoredPart& stored : axes_.stored_parts(variable_, cells)) {
+  for (const bw::StoredPart& stored : model_.axes.stored_parts(variable_, cells)) {
     for (bw::ChunkView& view : variable_.view(stored.box)) {
       Rect rect = Rect::of(view.box);
       rect.first_row += stored.row_shift;
@@ -60,6 +60,8 @@ void ModelRows::select(const bw::Box& cells, ValueRange* range) {
   std::ranges::sort(parts, {}, [](const Part& part) { return part.rect.first_column; });
   parts_ = std::move(parts);
   band_ = {};
+  selected_ = cells;
+  is_in_sea_ = {};
   if (!parts_.empty()) unpacker_ = {*parts_[0].view.encoding, range};  // A level lies in one file.
 }
 
@@ -78,6 +80,24 @@ void ModelRows::find_band(std::int64_t row, std::int64_t first_column, std::int6
     next = common.first_column + common.columns;
   }
   if (next < first_column + columns) pieces_.push_back({{}, first_column + columns - next});
+}
+
+void ModelRows::check_valid_range(const std::byte* stored, std::int64_t row, std::int64_t column,
+                                  std::int64_t count) {
+  for (std::size_t field = 0; field < model_.fields.size() && !is_in_sea_; ++field) {
+    if (&variable_ == &model_.fields[field].values)
+      is_in_sea_ = model_.sea_filter(field, selected_);
+  }
+  const Part& part = *std::ranges::find_if(parts_, [&](const Part& one) {
+    return one.rect.intersect({row, column, 1, 1}).cells() > 0;
+  });
+  bw::Coords first = part.view.box.lower;
+  const bw::StoredPart place{part.view.box, part.rect.first_row - first[y_axis],
+                             part.rect.first_column - first[x_axis]};
+  first[y_axis] = row - place.row_shift;
+  first[x_axis] = column - place.column_shift;
+  variable_.check_valid_range(*part.view.encoding, stored, first, count,
+                              place.as_stored(is_in_sea_));
 }
 
 void ModelRows::prefetch(const Rect& rect) const {

@@ -20,19 +20,24 @@ class ModelRows {
   void select(const bw::Box& cells, ValueRange* range = nullptr);
 
   // Some columns of a row of that box. It is quickest for the same columns of one row after
-  // another.
+  // another. Throws BadInput for a value that contradicts its valid range, unless it is on land.
   template <class T>
   void unpack(std::int64_t row, std::int64_t first_column, std::int64_t columns, T* out) {
     if (!band_.has_row(row) || band_.first_column != first_column || band_.columns != columns)
       find_band(row, first_column, columns);
-    for (const auto& [stored, count] : pieces_) {
+    for (std::int64_t column = first_column; const auto& [stored, count] : pieces_) {
+      bool is_doubtful = false;
       if (stored.first == nullptr) {
         std::fill_n(out, count, undefined);
       } else if constexpr (std::is_same_v<T, float>) {
-        unpacker_({stored.row(row - band_.first_row), stored.stride_bytes}, count, out);
+        is_doubtful =
+            unpacker_({stored.row(row - band_.first_row), stored.stride_bytes}, count, out);
       } else {
-        parts_[0].view.encoding->unpack(stored.row(row - band_.first_row), count, out);
+        is_doubtful =
+            parts_[0].view.encoding->unpack(stored.row(row - band_.first_row), count, out);
       }
+      if (is_doubtful) check_valid_range(stored.row(row - band_.first_row), row, column, count);
+      column += count;
       out += count;
     }
   }
@@ -59,10 +64,14 @@ class ModelRows {
   };
 
   void find_band(std::int64_t row, std::int64_t first_column, std::int64_t columns);
+  void check_valid_range(const std::byte* stored, std::int64_t row, std::int64_t column,
+                         std::int64_t count);
 
-  const Axes& axes_;
+  const ModelGrid& model_;
   const bw::Variable& variable_;
-  std::vector<Part> parts_;  // from west to east
+  bw::Box selected_;
+  bw::Variable::CellFilter is_in_sea_;  // of the selected box, once it has been needed
+  std::vector<Part> parts_;             // from west to east
   RowUnpacker unpacker_;
   Rect band_;  // some rows that all consist of the same pieces
   std::vector<Piece> pieces_;

@@ -80,15 +80,16 @@ HWY_INLINE void note(Tag tag, const float* out, std::int64_t count, ValueRange& 
   flat.store(range.flat);
 }
 
-void unpack_any(const Rule& rule, Plane stored, std::int64_t count, float* out) {
+bool unpack_any(const Rule& rule, Plane stored, std::int64_t count, float* out) {
   prefetch(stored.row(rows_ahead), count * rule.encoding->cell_bytes());
-  rule.encoding->unpack(stored.first, count, out);
-  if (rule.range == nullptr) return;
+  const bool is_doubtful = rule.encoding->unpack(stored.first, count, out);
+  if (rule.range == nullptr) return is_doubtful;
   const auto note_by = [&](auto tag) HWY_ATTR {
     note(tag, out, count, *rule.range,
          [&](std::int64_t i) HWY_ATTR { return hn::LoadU(tag, out + i); });
   };
   count >= vector_lanes ? note_by(floats) : note_by(hn::CappedTag<float, 1>());
+  return is_doubtful;
 }
 
 // Emulated vectors narrow a huge float64 to the largest float32, and not to infinity.
@@ -119,17 +120,23 @@ HWY_INLINE auto widened(Vector cells) {
   }
 }
 
-// Unless it is `Elaborate`, the rule has at most one missing value, and no valid range.
-template <bool Elaborate, class Tag>
+// The most that a kernel's rule may have.
+enum class Marks : std::uint8_t { one_value, two_values, two_values_and_range };
+
+// Adds to `outliers` the lanes that lie outside the range and hold neither missing value.
+template <Marks Most, class Tag>
 HWY_INLINE hn::Vec<Tag> unless_missing(Tag tag, const Rule& rule, hn::Vec<Tag> stored,
-                                       hn::Vec<Tag> values) {
+                                       hn::Vec<Tag> values, hn::Mask<Tag>& outliers) {
   const auto all = [&](double one)
                        HWY_ATTR { return hn::Set(tag, static_cast<hn::TFromD<Tag>>(one)); };
   auto is_missing = hn::Eq(stored, all(rule.missing[0]));
-  if constexpr (Elaborate) {
-    is_missing =
-        hn::Or(hn::Or(is_missing, hn::Eq(stored, all(rule.missing[1]))),
-               hn::Or(hn::Lt(stored, all(rule.valid_min)), hn::Gt(stored, all(rule.valid_max))));
+  if constexpr (Most != Marks::one_value)
+    is_missing = hn::Or(is_missing, hn::Eq(stored, all(rule.missing[1])));
+  if constexpr (Most == Marks::two_values_and_range) {
+    const auto is_outside =
+        hn::Or(hn::Lt(stored, all(rule.valid_min)), hn::Gt(stored, all(rule.valid_max)));
+    outliers = hn::Or(outliers, hn::AndNot(is_missing, is_outside));
+    is_missing = hn::Or(is_missing, is_outside);
   }
   return hn::IfThenElse(is_missing, all(NAN), values);
 }
@@ -179,29 +186,31 @@ bool suits_float32(const bw::Encoding& encoding) {
 }
 
 // It computes in `Real`, which holds each stored value exactly.
-template <class Stored, class Real, bool Swapped, bool Elaborate, int Width = vector_lanes>
-void unpack_usual(const Rule& given, Plane stored, std::int64_t count, float* out) {
+template <class Stored, class Real, bool Swapped, Marks Most, int Width = vector_lanes>
+bool unpack_usual(const Rule& given, Plane stored, std::int64_t count, float* out) {
   if (count < Width) {
     return count < 4 ? unpack_any(given, stored, count, out)
-                     : unpack_usual<Stored, Real, Swapped, true, 4>(given, stored, count, out);
+                     : unpack_usual<Stored, Real, Swapped, Marks::two_values_and_range, 4>(
+                           given, stored, count, out);
   }
   constexpr hn::CappedTag<float, Width> tag;
   constexpr hn::Repartition<Real, decltype(tag)> reals;
   const Rule rule = given;  // Local copies stay in registers across the stores.
   const Packing packing{rule.encoding->scale, rule.encoding->offset};
+  auto outliers = hn::FirstN(reals, 0);
   const auto reals_at = [&](std::int64_t i) HWY_ATTR __attribute__((always_inline)) {
     const auto cells =
         load<Swapped>(hn::Rebind<Stored, decltype(reals)>(), stored.first + i * sizeof(Stored));
     if constexpr (std::is_same_v<Stored, float>) {
-      return unless_missing<Elaborate>(reals, rule, cells, cells);
+      return unless_missing<Most>(reals, rule, cells, cells, outliers);
     } else if constexpr (std::is_same_v<Stored, double>) {
-      return unless_missing<Elaborate>(reals, rule, cells, packing.in_float64(reals, cells));
+      return unless_missing<Most>(reals, rule, cells, packing.in_float64(reals, cells), outliers);
     } else if constexpr (std::is_same_v<Real, float>) {
       const auto exact = hn::ConvertTo(reals, widened(cells));
-      return unless_missing<Elaborate>(reals, rule, exact, packing.in_float32(reals, exact));
+      return unless_missing<Most>(reals, rule, exact, packing.in_float32(reals, exact), outliers);
     } else {
       const auto exact = hn::PromoteTo(reals, widened(cells));
-      return unless_missing<Elaborate>(reals, rule, exact, packing.in_float64(reals, exact));
+      return unless_missing<Most>(reals, rule, exact, packing.in_float64(reals, exact), outliers);
     }
   };
   const std::byte* const ahead = stored.row(rows_ahead);
@@ -222,6 +231,8 @@ void unpack_usual(const Rule& given, Plane stored, std::int64_t count, float* ou
   __builtin_prefetch(ahead + count * sizeof(Stored) - 1);
   rule.range != nullptr ? note(tag, out, count, *rule.range, unpack)
                         : for_each_vector(tag, out, count, unpack);
+  return Most == Marks::two_values_and_range && !hn::AllFalse(reals, outliers) &&
+         !rule.encoding->is_range_trusted;
 }
 
 // Returns false if the rule cannot say all that its encoding does.
@@ -250,11 +261,14 @@ bool fill_in(Rule& rule) {
 template <class Stored, class Real>
 RowUnpacker::Kernel kernel_for(Rule& rule) {
   if (!fill_in<Stored>(rule)) return unpack_any;
-  const bool is_elaborate =
-      !std::isnan(rule.missing[1]) || !std::isnan(rule.valid_min) || !std::isnan(rule.valid_max);
-  return rule.encoding->swapped ? unpack_usual<Stored, Real, true, true>
-         : is_elaborate         ? unpack_usual<Stored, Real, false, true>
-                                : unpack_usual<Stored, Real, false, false>;
+  const bool is_swapped = rule.encoding->swapped;
+  if (!std::isnan(rule.valid_min) || !std::isnan(rule.valid_max)) {
+    return is_swapped ? unpack_usual<Stored, Real, true, Marks::two_values_and_range>
+                      : unpack_usual<Stored, Real, false, Marks::two_values_and_range>;
+  }
+  if (is_swapped) return unpack_usual<Stored, Real, true, Marks::two_values>;
+  return std::isnan(rule.missing[1]) ? unpack_usual<Stored, Real, false, Marks::one_value>
+                                     : unpack_usual<Stored, Real, false, Marks::two_values>;
 }
 
 #endif

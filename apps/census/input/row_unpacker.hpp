@@ -17,15 +17,16 @@ class RowUnpacker {
     double valid_max = NAN;
     ValueRange* range = nullptr;
   };
-  using Kernel = void (*)(const Rule&, Plane, std::int64_t, float*);
+  using Kernel = bool (*)(const Rule&, Plane, std::int64_t, float*);
 
   RowUnpacker() = default;
   // Both arguments outlive it. `range` may be null.
   RowUnpacker(const bw::Encoding& encoding, ValueRange* range);
 
   // Unpacks one or more adjacent cells of a plane's first row, and prefetches those of a later row.
-  void operator()(Plane stored, std::int64_t count, float* out) const {
-    kernel_(rule_, stored, count, out);
+  // Returns whether one of them may contradict the valid range.
+  bool operator()(Plane stored, std::int64_t count, float* out) const {
+    return kernel_(rule_, stored, count, out);
   }
 
  private:

@@ -61,13 +61,15 @@ struct ModelOptions {
   // the cells without saying so, or if that is near enough (journal/reviews/eddy-atlas.md).
   bool measure_by_index = false;
 
-  // For whoever opens the Dataset: see OutsideValidRange. It is not a gain in speed, and is off
-  // because CF says that such values are missing. Turn it on if a file's range is wrong
-  // (journal/what-is-missing.md).
+  // For whoever opens the Dataset: see OutsideValidRange. Neither is a gain in speed. They are off
+  // because a file whose values contradict its range does not say which is wrong. Turn on the first
+  // if the range is, and the second if the values are (journal/a-contradicted-valid-range.md).
   bool ignore_valid_range = false;
+  bool apply_valid_range = false;
 
   OutsideValidRange outside_valid_range() const {
-    return ignore_valid_range ? OutsideValidRange::kept : OutsideValidRange::missing;
+    if (ignore_valid_range) return OutsideValidRange::kept;
+    return apply_valid_range ? OutsideValidRange::missing : OutsideValidRange::refused;
   }
   // With any of these, even a plain grid is read as a model's.
   bool describes_grid() const { return ssh || x || stagger || components || mask; }
@@ -100,6 +102,9 @@ struct StoredPart {
   Box box;
   std::int64_t row_shift = 0;
   std::int64_t column_shift = 0;
+
+  // Turns a filter of the grid's cells, which must outlive the result, into one of the variable's.
+  Variable::CellFilter as_stored(const Variable::CellFilter& filter) const;
 };
 
 // Where a model's cells are. There are always four axes: one that the files lack has a single cell.
@@ -178,6 +183,9 @@ struct ModelGrid {
   bool has_heights() const { return fields.size() == 1; }
   // The cells or faces of a field that a box of cells is made from. They may lie outside the grid.
   Box cells_read(std::size_t field, Box box) const;
+  // For such a box of a field's cells or faces: which are not on land by the mask or for want of a
+  // position. It reads those only when it is first asked, and must not outlive this model.
+  Variable::CellFilter sea_filter(std::size_t field, const Box& box) const;
 };
 
 // Reads headers and a sample of the coordinates, and no velocities. Call it before the job runs.

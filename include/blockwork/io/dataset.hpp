@@ -47,10 +47,12 @@ class DataFile {
   std::shared_ptr<const io::FileIndex> index_;
 };
 
-// What a value outside `valid_range`, `valid_min` or `valid_max` is.
+// What a finite value outside `valid_range`, `valid_min` or `valid_max` is, unless it is a fill or
+// a missing value.
 enum class OutsideValidRange : std::uint8_t {
   missing,  // as CF says
   kept,     // as in xarray
+  refused,  // reading it throws BadInput, since the range may be left over from other data
 };
 
 // Files that belong together. It is immutable, is cheap to copy, and keeps no file open.
@@ -59,7 +61,7 @@ class Dataset {
   // Inspects the header of every file, in parallel. A directory is taken for a Zarr store. A path
   // may be an s3://, http:// or https:// URL, or a pattern of those.
   explicit Dataset(const std::vector<std::string>& paths_or_patterns,
-                   OutsideValidRange outside = OutsideValidRange::missing);
+                   OutsideValidRange outside = OutsideValidRange::refused);
   static Dataset of(std::vector<DataFile> files);  // that are open already
 
   const std::vector<DataFile>& files() const { return files_; }  // in the order given

@@ -3,6 +3,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <limits>
+#include <utility>
 #include <variant>
 #include <vector>
 
@@ -40,17 +41,24 @@ struct Encoding {
   double offset = 0;
   bool swapped = false;      // the byte order is not this processor's
   bool is_unsigned = false;  // `_Unsigned` says that the signed type holds unsigned numbers
-  // From `valid_range`, `valid_min` and `valid_max`, as stored. A cell outside is missing.
+  // From `valid_range`, `valid_min` and `valid_max`, as stored.
   double valid_min = -std::numeric_limits<double>::infinity();
   double valid_max = std::numeric_limits<double>::infinity();
+  // Whether the user has said that all cells outside the range are missing. If not, one that is
+  // finite and is none of `missing` contradicts the range.
+  bool is_range_trusted = false;
 
   DataType type() const { return static_cast<DataType>(missing.index()); }
   std::int64_t cell_bytes() const;
 
   // Computes `stored * scale + offset` in float64 for `count` adjacent cells, and rounds it to the
-  // type of `values`. A missing cell becomes NaN. `stored` need not be aligned.
-  void unpack(const std::byte* stored, std::int64_t count, float* values) const;
-  void unpack(const std::byte* stored, std::int64_t count, double* values) const;
+  // type of `values`. A missing cell becomes NaN. So does one outside the valid range, and the
+  // result is true if such a cell may contradict it. `stored` need not be aligned.
+  bool unpack(const std::byte* stored, std::int64_t count, float* values) const;
+  bool unpack(const std::byte* stored, std::int64_t count, double* values) const;
+  // The index and the unpacked value of each of those cells that contradicts the valid range.
+  std::vector<std::pair<std::int64_t, double>> contradictions(const std::byte* stored,
+                                                              std::int64_t count) const;
 
   friend bool operator==(const Encoding&, const Encoding&) = default;
 };

@@ -5,6 +5,7 @@
 #include <blockwork/errors.hpp>
 #include <blockwork/input.hpp>
 #include <blockwork/io/encoding.hpp>
+#include <functional>
 #include <map>
 #include <memory>
 #include <string>
@@ -65,10 +66,14 @@ struct ChunkView {
 // copy, outlives its Dataset, and may be captured by callbacks and used from any thread.
 //
 // Calls that read throw BadInput, with one line that names the file, if it is damaged, has changed
-// or uses an unknown codec. A box that reaches outside the variable throws std::out_of_range.
+// or uses an unknown codec, or if a value contradicts its valid range: see OutsideValidRange. A box
+// that reaches outside the variable throws std::out_of_range.
 class Variable {
  public:
   static constexpr int new_axis = -1;
+  // Says whether a cell's value matters, as one on land does not. It is asked only about cells that
+  // contradict the valid range, which are NaN if they do not matter. Without one, all cells matter.
+  using CellFilter = std::function<bool(const Coords&)>;
 
   explicit Variable(std::shared_ptr<const io::VariableLayout> layout);
 
@@ -138,17 +143,22 @@ class Variable {
     }
   }
   // The same for an array of any origin, of floats or doubles as its `cell_bytes` say.
-  void read_unpacked(const detail::Cells& values, const Box& box) const;
+  void read_unpacked(const detail::Cells& values, const Box& box,
+                     const CellFilter& matters = {}) const;
   // The stored values in this processor's byte order. Throws BadInput unless they have this type.
   void read_stored(const detail::Cells& values, const Box& box, DataType type) const;
 
   // The same values as read(), for a small box that is read once, such as a row. Of a variable that
   // is not compressed it reads little more than these cells, and it leaves nothing in any cache.
   template <std::floating_point T = float>
-  Array<T> sample(const Box& box) const;
+  Array<T> sample(const Box& box, const CellFilter& matters = {}) const;
 
   // The stored cells of a box, as views that cover it once.
   std::vector<ChunkView> view(const Box& box) const;
+  // For `count` adjacent cells of a view, from the cell `first` on, for which Encoding::unpack has
+  // returned true. Throws BadInput as read() would.
+  void check_valid_range(const Encoding& encoding, const std::byte* stored, const Coords& first,
+                         std::int64_t count, const CellFilter& matters = {}) const;
   // Hints that the box will be read soon, so that other threads read its chunks meanwhile; and that
   // the calling block has finished with it. A chunk's memory is used for another once every block
   // has released its own cells of it. The read() calls release what they read; view() does not.

@@ -13,7 +13,8 @@ namespace {
 // NetCDF or Zarr, with an array for each column.
 class ArraysTable final : public io::StoredTable {
  public:
-  explicit ArraysTable(const std::string& its_path) : StoredTable(its_path), dataset_({its_path}) {
+  explicit ArraysTable(const std::string& its_path)
+      : StoredTable(its_path), dataset_({its_path}, OutsideValidRange::kept) {
     const DataFile& file = dataset_.files().front();
     attributes = file.attributes();
     for (const VariableInfo& array : file.variables()) {

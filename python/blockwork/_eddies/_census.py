@@ -89,6 +89,9 @@ def census(files: "str | os.PathLike | Iterable[str | os.PathLike] | xarray.Data
 
 def _input_of(files: Any, own: dict[str, Any]) -> _census_input.CensusInput:
     if hasattr(files, "data_vars"):
+        if own.get("apply_valid_range"):
+            raise BadInput("a Dataset keeps xarray's values, so `apply_valid_range` needs the paths of its files: give "
+                           "those, or mask the values with .where()")
         own["ignore_valid_range"] = True  # a Dataset keeps xarray's values, also where its files are read
         return _census_input.input_for(files, own, present_call().rereadable)
     if hasattr(files, "dims"):

@@ -42,8 +42,6 @@ def input_for(dataset: Any, options: dict[str, Any], rereadable: Iterable[Any]) 
     """`options` are the census's, and gain what only the Dataset tells. Raises BadInput if it no longer says where its
     velocities lie."""
     options |= _names_by_standard_names(dataset, options)
-    if not options.get("leading") and _leads_with_records(dataset, options):
-        options["leading"] = "time"
     named = {options[name] for name in ("u", "v", "ssh", "x", "y", "mask") if options.get(name)}
     named |= set(options.get("measure") or ())
     if missing := named - set(dataset.variables):
@@ -118,25 +116,6 @@ def _names_by_standard_names(dataset: Any, options: Mapping[str, Any]) -> dict[s
     u, v = _engine.velocity_names({str(name): str(variable.attrs.get("standard_name", ""))
                                    for name, variable in dataset.variables.items()})
     return {} if all(map(_census_description.VELOCITIES.fullmatch, (u, v))) else {"u": u, "v": v}
-
-
-def _leads_with_records(dataset: Any, options: Mapping[str, Any]) -> bool:
-    """Whether a field's first axis is marked as time only by being the unlimited one of four in its file. The field may
-    be one level of that, and may have been renamed, so all the file's variables that have its axes must agree."""
-    name = options.get("ssh") or options.get("u") or next(
-        (name for name in dataset.variables if _census_description.VELOCITIES.fullmatch(str(name))), None)
-    if name not in dataset.variables or len(dims := dataset.variables[name].dims) not in (3, 4):
-        return False
-    first, *others = (axis.role for axis, _ in _census_description.axes_of(dataset, [name]))
-    if first != Role.unknown or Role.time in others:
-        return False
-    are_records = []
-    for _, file in _sources(dataset, name):
-        for stored in [name] if name in file.variables else list(file.variables):
-            if len(axes := file.variables[stored].dims) == 4 and set(dims) <= set(axes):
-                are_records.append(axes[0] == dims[0] and dims[0] in file.encoding.get("unlimited_dims", ())
-                                   and _census_description.axes_of(file, [stored])[1][0].role != Role.time)
-    return bool(are_records) and all(are_records)
 
 
 def _as_read(field: Any, dimensions: list[str]) -> Any:
@@ -284,7 +263,8 @@ def _unmasked_land(dataset: Any, field: Any) -> Iterator[tuple[str, Any, float]]
         for name in (name for name in names if file.variables[name].ndim >= 2):
             plane = file[name][first := (0,) * (file[name].ndim - 2)]
             with contextlib.suppress(BadInput):  # the engine cannot read it
-                is_land = np.isnan(_datasets.open(path, name)[first].values) & np.isfinite(plane.values)
+                stored = _datasets.open(path, name, ignore_valid_range=True)
+                is_land = np.isnan(stored[first].values) & np.isfinite(plane.values)
                 if is_land.any():
                     yield path, plane.copy(data=is_land), plane.values[is_land][0]
 

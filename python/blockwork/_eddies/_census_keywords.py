@@ -15,8 +15,8 @@ from .._writing import _outputs
 
 OUTPUTS = "output", "labels", "links", "map"
 
-_FLAGS = ("append", "zero-is-land", "land-is-marked", "ignore-dates", "ignore-valid-range", "measure-by-index",
-          "fold-is-edge")
+_FLAGS = ("append", "zero-is-land", "land-is-marked", "ignore-dates", "ignore-valid-range", "apply-valid-range",
+          "measure-by-index", "fold-is-edge")
 _CHOICES = {"stagger": "none|after|before", "components": "grid|east|falling-rows|falling-columns",
             "leading": "time|depth"}
 
@@ -82,6 +82,7 @@ def with_keywords(message: str) -> str:
         return f"{name}={rest}" if not rest.startswith(":") else f"`{name}`{rest}"
 
     message = message.replace(" (see blockwork census --help)", "")
+    message = re.sub(r" \(ignore_valid_range and [^)]*\)", "", message)
     message = re.sub(r"(?<= )--x (\S+) --y (\w+)", r'x="\1", y="\2"', message)
     return re.sub(rf"(?<!\w)'[^']*'(?!\w)|(?<![^\s(])--(?P<option>{'|'.join(_names())})(?![\w-]|\.\w)"
                   r"(?P<rest>(?:(?![\s(]--| ')[^;])*)", keyword, message)

@@ -157,11 +157,14 @@ class Dataset(Mapping[str, Variable]):
     """The variables of some files, by name. See `open`."""
 
     # `ignore_dates` is off because dates show a missing or misplaced file; see JoinOptions in io/series.hpp
-    # and journal/joining-files.md.
+    # and journal/joining-files.md. ModelOptions in grids/model_grid.hpp says why the other two are off.
     @remade
-    def __init__(self, paths: Paths, *, ignore_dates: bool = False) -> None:
+    def __init__(self, paths: Paths, *, ignore_dates: bool = False, ignore_valid_range: bool = False,
+                 apply_valid_range: bool = False) -> None:
         self.paths: list[str] = expanded_paths(paths)
-        self._raw = _engine.Dataset(self.paths)
+        self._raw = open_in_engine(self.paths, ignore_valid_range, apply_valid_range)
+        # Only this option gives other values than a job without it has read, so fingerprints need no other.
+        self._choices = ("ignore_valid_range",) if ignore_valid_range else ()
         self._variable = functools.cache(lambda name, raw=self._raw: raw.variable(name, bool(ignore_dates)))
 
     def __repr__(self) -> str:
@@ -184,18 +187,18 @@ class Dataset(Mapping[str, Variable]):
     @remade
     def __getitem__(self, name: str) -> Variable:
         """Joined along time over the files that have it. Raises BadInput if there is none, or they do not fit."""
-        variable = _whole(self._variable(name))
+        variable = _whole(self._variable(name), self._choices)
         variable._labels = {dim: functools.partial(_labels_of, self._raw, name, dim) for dim in variable.dims}
         return variable
 
-    def _origin(self) -> list[tuple[str, int, int]]:
+    def _origin(self) -> list[Any]:
         """What a digest knows its files by."""
         def of(file: Any) -> list[tuple[str, int, int]]:
             with contextlib.suppress(BadInput, IndexError):  # it begins with a variable of text, or has none
                 return _identity.origin(file.variable(file.first_name()).files(), file.first_name())
             return _identity.origin([(file.path(), 0, 0)])
 
-        return [one for file in self._raw.files() for one in of(file)]
+        return [*(one for file in self._raw.files() for one in of(file)), *self._choices]
 
     def get(self, name: str, default: Any = None) -> Any:
         return self[name] if name in self else default
@@ -203,7 +206,7 @@ class Dataset(Mapping[str, Variable]):
     @remade
     def in_file(self, name: str, file: int = 0) -> Variable:
         """As one of the files has it: for a mask or a coordinate, which every file repeats."""
-        return _whole(self._raw.files()[operator.index(file)].variable(name))
+        return _whole(self._raw.files()[operator.index(file)].variable(name), self._choices)
 
 
 def _labels_of(dataset: Any, name: str, dim: str) -> np.ndarray | None:
@@ -233,9 +236,17 @@ def exact_dates(variable: Variable, dim: Any) -> Any:
     return None
 
 
-def _whole(raw: Any) -> Variable:
+def open_in_engine(paths: Sequence[str], ignore_valid_range: bool, apply_valid_range: bool) -> Any:
+    if ignore_valid_range and apply_valid_range:
+        raise BadInput("give `ignore_valid_range` or `apply_valid_range`, and not both")
+    if ignore_valid_range:
+        return _engine.Dataset.ignoring_valid_range(paths)
+    return _engine.Dataset.applying_valid_range(paths) if apply_valid_range else _engine.Dataset(paths)
+
+
+def _whole(raw: Any, choices: tuple = ()) -> Variable:
     dims = raw.dimensions()
-    return Variable(raw, [] if dims == [""] else dims)
+    return Variable(raw, [] if dims == [""] else dims, selections=choices)
 
 
 def expanded_paths(paths: Paths) -> list[str]:
@@ -250,12 +261,17 @@ def expanded_paths(paths: Paths) -> list[str]:
 
 
 @overload
-def open(paths: Paths, *, ignore_dates: bool = False) -> Dataset: ...
+def open(paths: Paths, *, ignore_dates: bool = False, ignore_valid_range: bool = False,
+         apply_valid_range: bool = False) -> Dataset: ...
+
+
 @overload
-def open(paths: Paths, name: str, *, ignore_dates: bool = False) -> Variable: ...
+def open(paths: Paths, name: str, *, ignore_dates: bool = False, ignore_valid_range: bool = False,
+         apply_valid_range: bool = False) -> Variable: ...
 
 
-def open(paths: Paths, name: str | None = None, *, ignore_dates: bool = False) -> Dataset | Variable:
+def open(paths: Paths, name: str | None = None, *, ignore_dates: bool = False, ignore_valid_range: bool = False,
+         apply_valid_range: bool = False) -> Dataset | Variable:
     """Opens NetCDF files or Zarr stores, and reads only their headers.
 
         sst = bw.open("sst-*.nc", "sst")
@@ -268,9 +284,13 @@ def open(paths: Paths, name: str | None = None, *, ignore_dates: bool = False) -
         name: the variable to return. Without it, the result is the whole `Dataset`.
         ignore_dates: take the snapshots as given, although their dates fall or repeat, as those of
             an ensemble's members do.
+        ignore_valid_range: use the values outside a variable's `valid_range`, `valid_min` or `valid_max`.
+        apply_valid_range: take those as missing. With neither, reading one raises BadInput, unless it is a fill
+            or a missing value.
 
     Raises BadInput, which names the file, for one that is absent or damaged, or that contradicts an
     earlier one in its axes, coordinates, units or dates. Times are converted to the first file's units.
     """
-    dataset = Dataset(paths, ignore_dates=ignore_dates)
+    dataset = Dataset(paths, ignore_dates=ignore_dates, ignore_valid_range=ignore_valid_range,
+                      apply_valid_range=apply_valid_range)
     return dataset if name is None else dataset[name]

@@ -10,7 +10,7 @@ import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
 from .. import _engine
-from ._datasets import Dataset, Paths, expanded_paths
+from ._datasets import Dataset, Paths, expanded_paths, open_in_engine
 from .._launching._recipes import remade
 from .._errors import BadInput, warn
 from .._fingerprint._identity import checksum
@@ -69,8 +69,10 @@ def recognise(paths: Sequence[str] | Dataset, options: Mapping[str, Any]) -> Any
         raise BadInput("give both x and y, or neither")
     if isinstance(paths, _engine.Dataset):
         return _engine.find_model_grid(paths, known)
-    opened = _engine.Dataset.ignoring_valid_range if options.get("ignore_valid_range") else _engine.Dataset
-    return _engine.find_model_grid(paths._raw if isinstance(paths, Dataset) else opened(paths), known)
+    if isinstance(paths, Dataset):
+        return _engine.find_model_grid(paths._raw, known)
+    files = open_in_engine(paths, bool(options.get("ignore_valid_range")), bool(options.get("apply_valid_range")))
+    return _engine.find_model_grid(files, known)
 
 
 def faces_to_cells(u: ArrayLike, v: ArrayLike, stagger: Literal["after", "before"]) -> Pair:
@@ -197,6 +199,7 @@ class ModelGrid:
         zero_is_land: whether a cell is land if both of its velocities are 0.
         land_is_marked: all land is missing or masked, so a patch of one value is water.
         ignore_dates: take the snapshots as given, although their dates fall, repeat or differ between u and v.
+        ignore_valid_range, apply_valid_range: as for `open`. Neither is needed for values on the land of `mask`.
 
     Attributes:
         paths: the files.
@@ -216,13 +219,16 @@ class ModelGrid:
                  y: str | None = None, stagger: Literal["none", "after", "before"] | None = None,
                  components: Literal["grid", "east", "falling-rows", "falling-columns"] | None = None,
                  leading: Literal["time", "depth"] | None = None, units: str | None = None, mask: str | None = None,
-                 zero_is_land: bool = False, land_is_marked: bool = False, ignore_dates: bool = False) -> None:
+                 zero_is_land: bool = False, land_is_marked: bool = False, ignore_dates: bool = False,
+                 ignore_valid_range: bool = False, apply_valid_range: bool = False) -> None:
         if hasattr(paths, "dims"):
             raise BadInput("a ModelGrid takes the paths of files, and not what xarray has opened")
         self.paths: list[str] = expanded_paths(paths)
-        files, options = Dataset(self.paths), dict(u=u, v=v, x=x, y=y, stagger=stagger, components=components,
-                                                   leading=leading, units=units, mask=mask, zero_is_land=zero_is_land,
-                                                   land_is_marked=land_is_marked, ignore_dates=ignore_dates)
+        of_ranges = dict(ignore_valid_range=ignore_valid_range, apply_valid_range=apply_valid_range)
+        files = Dataset(self.paths, **of_ranges)
+        options = dict(u=u, v=v, x=x, y=y, stagger=stagger, components=components, leading=leading, units=units,
+                       mask=mask, zero_is_land=zero_is_land, land_is_marked=land_is_marked, ignore_dates=ignore_dates,
+                       **of_ranges)
         self._model = model = recognise(files, options)
         self._made_from = [files, options]  # for a job's fingerprint
         for warning in model.warnings:
