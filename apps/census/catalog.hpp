@@ -39,7 +39,8 @@ struct Row {
   const Summary* measured = nullptr;  // the first of one for each variable, which CatalogRows owns
 
   double radius() const { return std::sqrt(eddy.area / std::numbers::pi); }
-  bool cyclonic() const { return static_cast<float>(eddy.rotation) * eddy.y > 0; }  // on a sphere
+  // On a sphere. The y of an eddy on the equator is only rounding, which depends on the blocks.
+  bool cyclonic() const { return static_cast<float>(eddy.rotation) * eddy.y > 1e-9; }
 };
 
 // Some rows of the catalog. Copies share the summaries.

@@ -8,51 +8,52 @@ namespace {
 
 // How many columns a model may repeat at the start and at the end of each row.
 constexpr std::array<std::pair<int, int>, 3> repeated_columns{{{0, 0}, {0, 1}, {1, 1}}};
-constexpr double min_closed_share = 0.25;
 constexpr std::int64_t min_columns_of_cap = 16;
 
-// For each entry of `repeated_columns`, the share of some rows whose two ends then meet.
-using SeamShares = std::array<double, repeated_columns.size()>;
+// Of some rows, how many have the positions to tell whether their two ends meet, and how many do.
+struct SeamCount {
+  std::int64_t known = 0;
+  std::int64_t closed = 0;
 
-// Returns false if a row lacks the positions to tell.
-bool add_closed_rows(const Coordinates2D& points, std::int64_t south, std::int64_t north,
-                     SeamShares& counts) {
+  bool is_closed() const { return closed > 0 && 4 * closed >= known; }
+};
+using SeamCounts = std::array<SeamCount, repeated_columns.size()>;
+
+void add_rows(const Coordinates2D& points, std::int64_t south, std::int64_t north,
+              SeamCounts& counts) {
   const std::vector<Position> west = points.positions({{south, 0}, {north, 3}});
   const std::vector<Position> east =
       points.positions({{south, points.columns - 2}, {north, points.columns}});
-  bool is_known = true;
   for (std::size_t k = 0; k < counts.size(); ++k) {
     const auto [at_start, at_end] = repeated_columns[k];
     for (std::int64_t j = 0; j < north - south; ++j) {
       const Position& first = west[3 * j + at_start];
       const Position step = difference(west[3 * j + at_start + 1], first);
       const Position gap = difference(difference(first, east[2 * j + 1 - at_end]), step);
-      counts[k] += 4 * dot(gap, gap) < dot(step, step) ? 1 : 0;
-      is_known &= !std::isnan(dot(gap, gap));
+      counts[k].closed += 4 * dot(gap, gap) < dot(step, step) ? 1 : 0;
+      counts[k].known += std::isnan(dot(gap, gap)) ? 0 : 1;
     }
   }
-  return is_known;
 }
 
 // Reading a column costs as much as reading the whole file. So a tall grid is judged by a sample of
 // its rows, unless that leaves any doubt.
-SeamShares seam_shares(const Coordinates2D& points) {
+SeamCounts count_rows(const Coordinates2D& points) {
   constexpr std::int64_t sampled_rows = 32;
-  SeamShares shares{};
+  SeamCounts counts{};
   if (points.rows > 8 * sampled_rows) {
-    bool is_known = true;
     for (std::int64_t i = 0; i < sampled_rows; ++i) {
       const std::int64_t row = (2 * i + 1) * points.rows / (2 * sampled_rows);
-      is_known &= add_closed_rows(points, row, row + 1, shares);
+      add_rows(points, row, row + 1, counts);
     }
-    for (double& share : shares) share /= sampled_rows;
-    const auto is_clear = [](double share) { return share == 0 || share > 2 * min_closed_share; };
-    if (is_known && std::ranges::all_of(shares, is_clear)) return shares;
-    shares = {};
+    const auto is_clear = [](const SeamCount& count) {
+      return count.known == sampled_rows && (count.closed == 0 || 2 * count.closed > sampled_rows);
+    };
+    if (std::ranges::all_of(counts, is_clear)) return counts;
+    counts = {};
   }
-  add_closed_rows(points, 0, points.rows, shares);
-  for (double& share : shares) share /= static_cast<double>(points.rows);
-  return shares;
+  add_rows(points, 0, points.rows, counts);
+  return counts;
 }
 
 // The column at which the middle row first comes back to its start, or 0.
@@ -74,12 +75,14 @@ bool has_ends_apart(const Coordinates2D& points) {
   const std::vector<Position> east =
       points.positions({{0, points.columns - 3}, {points.rows, points.columns - 2}});
   std::int64_t apart = 0;
+  std::int64_t known = 0;
   for (std::int64_t j = 0; j < points.rows; ++j) {
     const Position step = difference(west[2 * j + 1], west[2 * j]);
     const Position gap = difference(west[2 * j], east[j]);
     apart += dot(gap, gap) > 36 * dot(step, step) ? 1 : 0;
+    known += std::isnan(dot(gap, step)) ? 0 : 1;
   }
-  return 4 * apart >= points.rows;
+  return apart > 0 && 4 * apart >= known;
 }
 
 }  // namespace
@@ -93,10 +96,16 @@ CellPositions::CellPositions(Coordinates2D points, Stagger stagger, std::int64_t
 }
 
 void CellPositions::find_seam() {
+  if (const auto ring = points_.ring) {
+    periodic_ = true;
+    first_column_ = ring->front();
+    columns_ = ring->back() + 1 - first_column_;
+    return;
+  }
   if (points_.columns < 3) return;
-  const SeamShares shares = seam_shares(points_);
+  const SeamCounts counts = count_rows(points_);
   for (std::size_t k = 0; k < repeated_columns.size() && !periodic_; ++k) {
-    if (shares[k] < min_closed_share) continue;
+    if (!counts[k].is_closed()) continue;
     const auto [at_start, at_end] = repeated_columns[k];
     periodic_ = true;
     first_column_ = at_start;
@@ -106,7 +115,7 @@ void CellPositions::find_seam() {
   // A wider overlap, as of longitudes from 20 to 420.
   Coordinates2D one_turn = points_;
   one_turn.columns = column_of_return(points_);
-  periodic_ = one_turn.columns > 0 && seam_shares(one_turn)[0] >= min_closed_share;
+  periodic_ = one_turn.columns > 0 && count_rows(one_turn)[0].is_closed();
   if (periodic_) columns_ = one_turn.columns;
 }
 

@@ -115,6 +115,10 @@ std::vector<Position> Coordinates2D::positions(const Box& box) const {
         throw BadInput(
             "y is not a latitude, as it passes 90 degrees; if it is a length, set its units to m "
             "or km");
+      } else if (rotation) {
+        const auto& [a, b, c] = *rotation;
+        const Position p = out[i];
+        for (int k = 0; k < 3; ++k) out[i][k] = (p[0] * a[k] + p[1] * b[k]) + p[2] * c[k];
       }
     }
   }

@@ -52,6 +52,7 @@ void cut_snapshots(IndexRange range, ModelGrid& model) {
   axes.snapshots = range.count;
   cut_list(axes.time.values, range);
   cut_list(axes.dates, range);
+  cut_list(axes.time_errors, range);
 }
 
 // Of cells that go across the seam, in a grid whose first column is `first_column` in the files.
@@ -104,7 +105,8 @@ std::array<IndexRange, 2> box_around(const Selection& selection, const ModelAxes
   // Only whole rows can be folded. In a part of them, an eddy on the fold would be listed twice.
   const std::optional<Fold> fold = axes.fold();
   if (!fold || rows->first + rows->count <= fold->row_sum / 2) return {*rows, *columns};
-  return {{{rows->first, grid.rows() - rows->first}, {0, grid.columns()}}};
+  const std::int64_t first = std::min(rows->first, fold->row_sum / 2 - 1);  // two rows show a fold
+  return {{{first, grid.rows() - first}, {0, grid.columns()}}};
 }
 
 // `places` are the columns to take, if they go across the seam.
@@ -124,6 +126,7 @@ Coordinates2D cut_points(const Coordinates2D& points, IndexRange rows, IndexRang
   }
   auto cut = Coordinates2D::in_memory(rows.count, columns.count, std::move(xs), std::move(ys));
   cut.metres = points.metres;
+  cut.rotation = points.rotation;
   return cut;
 }
 
@@ -133,7 +136,8 @@ void cut_maps(const Selection& selection, const GridPoints& points, const Coordi
   const std::int64_t stored_rows = stored_cells(model, y_axis);
   const std::int64_t stored_columns = stored_cells(model, x_axis);
   std::vector<std::int64_t> places;
-  if (columns.count == grid.columns()) {  // what repeats other cells stays, and is found again
+  const bool has_whole_rows = columns.count == grid.columns();
+  if (has_whole_rows) {  // what repeats other cells stays for now
     columns = {0, stored_columns};
     if (rows.first + rows.count == grid.rows()) rows.count = stored_rows - rows.first;
   } else if (columns.first + columns.count > grid.columns()) {
@@ -147,8 +151,10 @@ void cut_maps(const Selection& selection, const GridPoints& points, const Coordi
     cut_variables(model, x_axis, columns, stored_columns);
     of_points.count += maps.columns - stored_columns;
   }
-  set_curvilinear_axes(points.pair, points.stagger, cut_points(maps, rows, of_points, places),
-                       columns.count, model.axes);
+  Coordinates2D cut = cut_points(maps, rows, of_points, places);
+  if (has_whole_rows && grid.periodic())
+    cut.ring = {grid.first_column(), grid.first_column() + grid.columns() - 1};
+  set_curvilinear_axes(points.pair, points.stagger, cut, columns.count, model.axes);
   model.axes.y.cut_off = rows.first;
   model.axes.x.cut_off = places.empty() ? columns.first : 0;
   model.axes.x.places = std::move(places);
@@ -159,6 +165,10 @@ void cut_maps(const Selection& selection, const GridPoints& points, const Coordi
 void cut_time(const Selection& selection, const ModelOptions& options, ModelGrid& model) {
   ModelAxes& axes = model.axes;
   cut_snapshots(selected_range(selection, time_axis, axes), model);
+  if (axes.has_converted_times) {  // only now, since a selection counts in the first file's units
+    const double factor = make_times_exact(axes.time.values, axes.time.units, axes.calendar);
+    for (double& error : axes.time_errors) error *= factor;
+  }
   if (selection.ranges[time_axis] && !options.ignore_dates) {
     axes.time_gaps = gaps_in_time(axes.time.values, axes.time.units);
   }

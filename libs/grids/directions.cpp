@@ -7,6 +7,7 @@
 
 #include "grids/cell_positions.hpp"
 #include "grids/field_names.hpp"
+#include "grids/file_axes.hpp"
 #include "grids/projection.hpp"
 #include "grids/stagger.hpp"
 
@@ -101,6 +102,19 @@ void check_is_right_handed(const FileVariable& u, const FileVariable& v,
       u.name(), v.name()));
 }
 
+// As on any 1-D axes, the components point toward rising coordinates.
+Orientation along_rotated_axes(const CoordinatePair& cells) {
+  ModelAxes axes;
+  set_rectilinear_axes(cells, axes);
+  const auto falls = [](const Coordinate1D& axis) {
+    return axis.values.back() < axis.values.front();
+  };
+  if (!falls(axes.x)) return falls(axes.y) ? Orientation::falling_rows : Orientation::grid;
+  if (!falls(axes.y)) return Orientation::falling_columns;
+  cells.x.refuse(fmt::format("'{}' and '{}' both fall about a rotated pole; sort one of them",
+                             cells.x.name(), cells.y.name()));
+}
+
 }  // namespace
 
 Orientation find_orientation(const Fields& fields, const CoordinatePair& cells,
@@ -111,6 +125,7 @@ Orientation find_orientation(const Fields& fields, const CoordinatePair& cells,
   if (!maps) return Orientation::east;
   check_point_alike(fields.us);
   if (is_eastward(u)) return Orientation::east;
+  if (cells.is_1d()) return along_rotated_axes(cells);
   check_is_right_handed(u, fields.vs[0], *maps);
   return Orientation::grid;
 }

@@ -82,13 +82,11 @@ class Arranger {
     return axis;
   }
 
+  // Being unlimited does not mark an axis: ncecat joins the members of an ensemble along such a
+  // one.
   void take_marked_axes() {
-    // Many models give their records no coordinate, and mark them only by an unlimited dimension.
-    const bool has_records = leading_.size() == 2 && leading_[0] == 0 && role(0) == unknown &&
-                             length(0) != 1 && field_.file->time_axis(*field_.info) == 0;
     time_ = take([&](int axis) { return role(axis) == time; });
     depth_ = take([&](int axis) { return role(axis) == vertical; });
-    if (!time_ && has_records) time_ = take([](int axis) { return axis == 0; });
     if (!time_) time_ = take([&](int axis) { return is_of_calendar(axis); });
     take_two_unmarked_axes();
   }

@@ -7,6 +7,8 @@
 #include <cmath>
 #include <numeric>
 
+#include "io/units.hpp"
+
 namespace bw::grids {
 namespace {
 
@@ -96,6 +98,23 @@ void lay_out(const AxisLayout& layout, Coordinate1D& axis) {
   }
 }
 
+// A grid file may have the units that the field's own coordinate lacks.
+std::optional<FileVariable> depth_coordinate(const FileVariable& field,
+                                             std::span<const DataFile> others) {
+  const std::optional<FileVariable> depth = field.coordinate(-3);
+  if (!depth || depth->written_units().empty()) {
+    for (const DataFile& file : others) {
+      if (file.find(field.name()) != nullptr) continue;
+      const AxisDescription axis = describe_axis(field.dimension(-3), file.variables());
+      if (axis.role == AxisRole::vertical && axis.unit &&
+          axis.coordinate->shape[0] == field.info->shape.end()[-3]) {
+        return FileVariable{&file, axis.coordinate};
+      }
+    }
+  }
+  return depth && is_number(depth->info->type) ? depth : std::nullopt;
+}
+
 }  // namespace
 
 void set_rectilinear_axes(const CoordinatePair& pair, ModelAxes& axes) {
@@ -127,21 +146,31 @@ void set_rectilinear_axes(const CoordinatePair& pair, ModelAxes& axes) {
 
 Coordinate1D read_depth(const FileVariable& field, std::span<const DataFile> others) {
   if (!field.has_depth()) return {.values = {0}};
-  const std::optional<FileVariable> depth = field.coordinate(-3);
-  if (!depth || depth->written_units().empty()) {
-    for (const DataFile& file : others) {
-      if (file.find(field.name()) != nullptr) continue;
-      const AxisDescription axis = describe_axis(field.dimension(-3), file.variables());
-      if (axis.role == AxisRole::vertical && axis.unit &&
-          axis.coordinate->shape[0] == field.info->shape.end()[-3]) {
-        return read_spatial({&file, axis.coordinate});
-      }
-    }
-  }
-  if (depth && is_number(depth->info->type)) return read_spatial(*depth);
+  if (const auto depth = depth_coordinate(field, others)) return read_spatial(*depth);
   Coordinate1D levels{std::vector<double>(field.info->shape.end()[-3])};
   std::iota(levels.values.begin(), levels.values.end(), 0);
   return levels;
+}
+
+std::optional<std::int64_t> surface_level(const FileVariable& field,
+                                          std::span<const DataFile> others) {
+  const std::optional<FileVariable> levels = depth_coordinate(field, others);
+  if (!levels) return std::nullopt;
+  const std::vector<double> values = read_spatial(*levels).values;
+  const auto [least, greatest] = std::ranges::minmax_element(values);
+  // The sea lies below 0 whatever `positive` says, which is "down" for the heights of xmitgcm.
+  if (*least < 0)
+    return std::ranges::min_element(values, {}, [](double z) { return std::abs(z); }) -
+           values.begin();
+  const std::string positive = io::lowered(levels->info->text("positive"));
+  const bool is_depth =
+      io::lowered(levels->name() + levels->info->text("standard_name")).find("depth") !=
+      std::string::npos;
+  if (positive == "up") return is_depth ? std::nullopt : std::optional(greatest - values.begin());
+  const bool only_counts = !levels->metres() && *least <= 1 &&
+                           *greatest - *least == static_cast<double>(values.size() - 1);
+  if (only_counts && positive != "down" && !is_depth) return std::nullopt;
+  return least - values.begin();
 }
 
 void set_times(const Series& series, ModelAxes& axes) {
@@ -149,6 +178,8 @@ void set_times(const Series& series, ModelAxes& axes) {
   if (std::ranges::any_of(series.times(), [](double time) { return std::isnan(time); })) return;
   axes.time = {series.times(), series.time_units()};
   axes.calendar = series.calendar();
+  axes.time_errors = series.time_errors();
+  axes.has_converted_times = series.has_converted_times();
 }
 
 }  // namespace bw::grids

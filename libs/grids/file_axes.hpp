@@ -18,4 +18,9 @@ Coordinate1D read_depth(const FileVariable& field, std::span<const DataFile> oth
 // Sets `time`, `calendar` and `dates`, if every snapshot has them.
 void set_times(const Series& series, ModelAxes& axes);
 
+// Which of a field's several levels is nearest to the surface. None if their coordinate does not
+// tell.
+std::optional<std::int64_t> surface_level(const FileVariable& field,
+                                          std::span<const DataFile> others);
+
 }  // namespace bw::grids

@@ -97,6 +97,9 @@ void set_curvilinear_axes(const CoordinatePair& pair, Stagger stagger, const Coo
   axes.middle_row.resize(2 * points.columns);
   points.read({{points.rows / 2, 0}, {points.rows / 2 + 1, points.columns}}, axes.middle_row.data(),
               &axes.middle_row[points.columns]);
+  if (!points.rotation) return;
+  for (const Position& axis : *points.rotation)
+    axes.middle_row.insert(axes.middle_row.end(), axis.begin(), axis.end());
 }
 
 bool closes_along_columns(const Coordinates2D& points) {

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "grids/file_axes.hpp"
 #include "grids/model_fields.hpp"
 #include "grids/planes.hpp"
 #include "grids/stagger.hpp"
@@ -14,8 +15,20 @@ namespace {
 
 using enum ModelAxes::Axis;
 
+// The first or the last level of a mask. No sea lies under land, so this is its surface.
+std::int64_t end_with_more_sea(const Variable& mask) {
+  const Coords shape = mask.shape();
+  const auto sea_at = [&](std::int64_t k) {
+    const Array<float> level =
+        mask.sample({{0, k, 0, 0}, {1, k + 1, shape[y_axis], shape[x_axis]}});
+    return std::ranges::count_if(level.values(), [](float value) { return value >= 0.01F; });
+  };
+  const std::int64_t last = shape[depth_axis] - 1;
+  return sea_at(last) > sea_at(0) ? last : 0;
+}
+
 Variable values_of(const FileVariable& mask, const FileVariable& u, std::int64_t levels,
-                   std::int64_t columns, bool at_surface) {
+                   std::int64_t columns, bool at_surface, const Dataset& dataset) {
   const int rank = mask.rank();
   const std::int64_t rows = u.rows();
   if (rank >= 2 && mask.rows() == rows && mask.columns() == columns &&
@@ -29,7 +42,12 @@ Variable values_of(const FileVariable& mask, const FileVariable& u, std::int64_t
     if (found == 1) return values;
     const std::string& level = mask.dimension(level_axis);
     if (!mask.file->is_time(level) && !(u.has_time() && level == u.dimension(0))) {
-      if (at_surface && found > 1) return values.slice({{0, 0, 0, 0}, {1, 1, rows, columns}});
+      if (at_surface && found > 1) {
+        const std::optional<std::int64_t> stated =
+            level_axis == rank - 3 ? surface_level(mask, dataset.files()) : std::nullopt;
+        const std::int64_t top = stated ? *stated : end_with_more_sea(values);
+        return values.slice({{0, top, 0, 0}, {1, top + 1, rows, columns}});
+      }
       if (found == levels) return values;
     }
   }
@@ -153,8 +171,8 @@ Variable find_mask(const Dataset& dataset, const Fields& fields, const Coordinat
   const FileVariable& v = fields.vs[0];
   const FileVariable mask =
       on_cells(required_variables(dataset, options.mask.value_or(""), "--mask")[0], u, v);
-  Variable values =
-      values_of(mask, u, std::ssize(model.axes.depth.values), v.columns(), options.ssh.has_value());
+  Variable values = values_of(mask, u, std::ssize(model.axes.depth.values), v.columns(),
+                              options.ssh.has_value(), dataset);
   check_mask(mask, u, cells, dataset, options);
   check_mask_is_constant(dataset, mask, values, fields);
   check_bytes_are_clear(mask, values);

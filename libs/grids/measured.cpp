@@ -8,6 +8,7 @@
 #include "grids/file_axes.hpp"
 #include "grids/model_fields.hpp"
 #include "grids/stagger.hpp"
+#include "io/coordinates.hpp"
 
 namespace bw::grids {
 namespace {
@@ -43,8 +44,20 @@ struct Finder {
           "or give --measure-by-index to take each value for the cell that has its indices",
           parts[0].describe()));
     }
+    keep_own_copies(parts);
     Series series = join_files(parts, {options.ignore_dates});
     return on_levels(on_snapshots(series, parts), parts[0]);
+  }
+
+  // A map that every file of u has may be in the grid file too.
+  void keep_own_copies(std::vector<FileVariable>& parts) const {
+    const auto is_apart = [&](const FileVariable& part) {
+      return part.file->find(u.name()) == nullptr;
+    };
+    if (std::ranges::none_of(parts, &FileVariable::has_time) &&
+        std::ssize(parts) - std::ranges::count_if(parts, is_apart) == std::ssize(us)) {
+      std::erase_if(parts, is_apart);
+    }
   }
 
   [[noreturn]] void refuse_cells(const FileVariable& part) const {
@@ -93,9 +106,6 @@ struct Finder {
     const auto is_presumed = [](const FileVariable& one) { return detail::is_presumed(*one.file); };
     const bool is_timeless = count == parts.size() && std::ranges::none_of(parts, is_presumed) &&
                              (!parts[0].has_time() || series.dates().empty());
-    if (is_timeless && count == 1) {
-      return Variable::join(std::vector(snapshots, series.values()), time_axis);
-    }
     if (is_timeless &&
         std::ranges::equal(parts, us, {}, &FileVariable::file, &FileVariable::file)) {
       std::vector<Variable> repeated;
@@ -104,6 +114,14 @@ struct Finder {
                         on_four_axes(parts[file]));
       }
       return Variable::join(repeated, time_axis);
+    }
+    const Variable first = on_four_axes(parts[0]);
+    const auto is_copy = [&](const FileVariable& part) {
+      return io::same_values(first, on_four_axes(part));
+    };
+    if (is_timeless && (count == 1 || (series.dates().empty() &&
+                                       std::ranges::all_of(parts.subspan(1), is_copy)))) {
+      return Variable::join(std::vector(snapshots, first), time_axis);
     }
     parts[0].refuse(fmt::format(
         "'{}' has {} snapshots, but '{}' has {}; to --measure it, give files of the same dates",
@@ -115,10 +133,17 @@ struct Finder {
     if (!first.has_depth()) return values;
     const std::int64_t levels = values.shape()[depth_axis];
     if (options.ssh && !u.has_depth() && (levels == 1 || first.coordinate(-3))) {
-      const std::vector<double> depths = read_depth(first, dataset.files()).values;
-      const auto top = std::ranges::min_element(depths, {}, [](double z) { return std::abs(z); });
+      const std::optional<std::int64_t> top =
+          levels == 1 ? 0 : surface_level(first, dataset.files());
+      if (!top) {
+        first.refuse(fmt::format(
+            "the coordinate of '{0}' does not tell which level of '{1}' is the surface; set its "
+            "attribute positive to down if the least is (ncatted), or cut out that level (ncks -d "
+            "{0},INDEX, or isel in xarray)",
+            first.dimension(-3), first.name()));
+      }
       Box surface = values.box();
-      surface.lower[depth_axis] = top - depths.begin();
+      surface.lower[depth_axis] = *top;
       surface.upper[depth_axis] = surface.lower[depth_axis] + 1;
       return values.slice(surface);
     }

@@ -41,8 +41,12 @@ class Line {
     for (const std::int64_t sum : sums) {
       const Fold fold{row_sum_, 2 * sum > columns_ ? sum - columns_ : sum, columns_};
       std::int64_t met = 0;
-      for (std::int64_t i = 0; i < columns_; ++i) met += meet(i, fold.twin_column(i)) ? 1 : 0;
-      if (4 * met >= columns_) return fold;
+      std::int64_t known = 0;
+      for (std::int64_t i = 0; i < columns_; ++i) {
+        met += meet(i, fold.twin_column(i)) ? 1 : 0;
+        known += std::isnan(points_[i][0]) ? 0 : 1;
+      }
+      if (4 * met >= known) return fold;
     }
     return std::nullopt;
   }

@@ -117,8 +117,6 @@ VariableInfo with_zone_spelled_out(VariableInfo mapping, double metres) {
 // PROJ leaves it out where the standard parallel implies it.
 double latitude_of_origin(const VariableInfo& mapping) {
   const std::string name = kind_of(mapping);
-  if (name == "rotated_latitude_longitude")
-    return mapping.number_or("grid_north_pole_latitude", NAN);
   const double parallel = mapping.number_or("standard_parallel", NAN);
   const bool is_polar = name == "polar_stereographic" && !std::isnan(parallel);
   return mapping.number_or("latitude_of_projection_origin",
@@ -133,13 +131,6 @@ std::optional<Inverse> inverse_of(const VariableInfo& mapping) {
   }
   const double origin = radians * latitude_of_origin(mapping);
   if (std::isnan(origin)) return {};
-  if (name == "rotated_latitude_longitude") {
-    const double meridian = radians * mapping.number_or("north_pole_grid_longitude", 0);
-    return [=](Point at) {
-      return seen_from(pi / 2 - origin, std::cos(at.imag()) * std::cos(at.real() - meridian),
-                       std::cos(at.imag()) * std::sin(at.real() - meridian), std::sin(at.imag()));
-    };
-  }
   if (name == "lambert_conformal_conic") return conic_of(mapping, origin, /*is_conformal=*/true);
   if (name == "albers_conical_equal_area") return conic_of(mapping, origin, /*is_conformal=*/false);
   if (name == "transverse_mercator") {
@@ -173,14 +164,14 @@ std::optional<bool> is_turned(const Inverse& inverse, Point at) {
 // From the cells' own units to those of a Point.
 std::function<Point(double, double)> placing(const VariableInfo& mapping,
                                              const Coordinates2D& points) {
-  if (!points.metres) return [](double x, double y) { return Point(x, y) * radians; };
-  const auto [x_metres, y_metres] = *points.metres;
+  const std::array metres = points.metres.value_or(std::array{1.0, 1.0});
+  const auto [x_metres, y_metres] = metres;
   const Point offset(mapping.number_or("false_easting", 0), mapping.number_or("false_northing", 0));
   // CF has these in the units of the axes. Many files have them in metres beside axes in km.
   const Point origin = std::abs(offset) * x_metres > 8 * radius
                            ? offset
                            : Point(offset.real() * x_metres, offset.imag() * y_metres);
-  return [origin, metres = *points.metres](double x, double y) {
+  return [origin, metres](double x, double y) {
     return (Point(x * metres[0], y * metres[1]) - origin) / radius;
   };
 }
@@ -225,24 +216,79 @@ std::string name_of_mapping(const FileVariable& u, const FileVariable& x) {
   return name;
 }
 
-// Whether coordinates in degrees are those of a globe whose pole was moved.
-bool is_rotated(const FileVariable& x, const VariableInfo* mapping) {
-  const std::string meaning = x.info->text("standard_name");
-  return meaning == "grid_longitude" ||
-         (mapping != nullptr && x.rank() == 1 && meaning != "longitude" &&
-          (!x.has_units_of(Angle::longitude) || x.name() == "rlon") &&
-          kind_of(*mapping) == "rotated_latitude_longitude");
+// Null if no file has it.
+const VariableInfo* mapping_named(const std::string& name, const FileVariable& field,
+                                  const Dataset& dataset) {
+  if (name.empty()) return nullptr;
+  if (const VariableInfo* own = field.file->find(name)) return own;
+  const std::vector<FileVariable> elsewhere = variables_named(dataset, name);
+  return elsewhere.empty() ? nullptr : elsewhere[0].info;
+}
+
+// The longitude and the latitude of the grid's pole, and the grid's longitude of the true one.
+std::array<double, 3> pole_of(const FileVariable& field, const CoordinatePair& cells,
+                              const Dataset& dataset) {
+  if (const VariableInfo* mapping =
+          mapping_named(name_of_mapping(field, cells.x), field, dataset)) {
+    const std::array pole{mapping->number_or("grid_north_pole_longitude", NAN),
+                          mapping->number_or("grid_north_pole_latitude", NAN),
+                          mapping->number_or("north_pole_grid_longitude", 0)};
+    if (std::isfinite(pole[0] + pole[2]) && std::abs(pole[1]) <= 90) return pole;
+  }
+  field.refuse(fmt::format(
+      "'{0}' and '{1}' are angles about a rotated pole, but no grid_mapping of '{2}' gives its "
+      "grid_north_pole_longitude and grid_north_pole_latitude; add that variable, or 2-D "
+      "longitudes and "
+      "latitudes. If the pole is the true one, set the standard_name of '{0}' to longitude",
+      cells.x.name(), cells.y.name(), field.name()));
 }
 
 }  // namespace
 
+bool has_rotated_pole(const FileVariable& field, const CoordinatePair& cells,
+                      const Dataset& dataset) {
+  const FileVariable& x = cells.x;
+  const std::string meaning = x.info->text("standard_name");
+  if (x.metres() || meaning == "longitude") return false;
+  if (meaning == "grid_longitude") return true;
+  if (!cells.is_1d()) return false;
+  // Each of these three signs is also seen alone on true longitudes.
+  const bool is_named = x.name() == "rlon";
+  const bool lacks_east = !x.has_units_of(Angle::longitude);
+  if (is_named == lacks_east) return is_named;
+  const VariableInfo* mapping = mapping_named(name_of_mapping(field, x), field, dataset);
+  return mapping != nullptr && kind_of(*mapping) == "rotated_latitude_longitude";
+}
+
+std::array<Position, 3> find_rotation(std::span<const FileVariable> parts,
+                                      const CoordinatePair& cells, const Dataset& dataset) {
+  const std::array pole = pole_of(parts[0], cells, dataset);
+  const auto is_same = [](double a, double b) {
+    return std::abs(std::remainder(a - b, 360)) < 1e-4;
+  };
+  for (const FileVariable& part : parts) {
+    if (std::ranges::equal(pole_of(part, cells, dataset), pole, is_same)) continue;
+    part.refuse(fmt::format("'{}' has another rotated pole than in {}; give files on the same grid",
+                            part.name(), parts[0].file->path()));
+  }
+  const auto sin = sin_degrees;
+  const auto cos = [](double angle) { return sin_degrees(angle + 90); };
+  const auto [x, y, turn] = pole;
+  const Position north{-sin(y) * cos(x), -sin(y) * sin(x), cos(y)};
+  const Position west{sin(x), -cos(x), 0};
+  std::array<Position, 3> axes{{{}, {}, {cos(y) * cos(x), cos(y) * sin(x), sin(y)}}};
+  for (int k = 0; k < 3; ++k) {
+    axes[0][k] = cos(turn) * north[k] - sin(turn) * west[k];
+    axes[1][k] = sin(turn) * north[k] + cos(turn) * west[k];
+  }
+  return axes;
+}
+
 void check_projection(const FileVariable& u, const CoordinatePair& cells, const Dataset& dataset) {
+  if (!cells.x.metres()) return;
   const std::string name = name_of_mapping(u, cells.x);
-  const VariableInfo* mapping = u.file->find(name);
-  const std::vector<FileVariable> elsewhere = variables_named(dataset, name);
-  if (mapping == nullptr && !elsewhere.empty()) mapping = elsewhere[0].info;
-  if (!cells.x.metres() && !is_rotated(cells.x, mapping)) return;
-  if (cells.x.metres() && name.empty()) {
+  const VariableInfo* mapping = mapping_named(name, u, dataset);
+  if (name.empty()) {
     u.refuse(fmt::format(
         "'{}' is eastward, but '{}' and '{}' are lengths, and nothing says where the east lies on "
         "them; if it points along x, give --components east, or else add 2-D longitudes and "

@@ -1,6 +1,7 @@
 #pragma once
 
-// Where the east lies on a map projection that a field names in its `grid_mapping`, as CF has it.
+// What a field's `grid_mapping` says, as CF has it: where the east lies on a map projection, and
+// where a rotated pole is.
 
 #include <numbers>
 
@@ -10,6 +11,15 @@ namespace bw::grids {
 
 // How far x may be from the east, in radians. This much changes W by about a hundredth.
 inline constexpr double max_angle_to_east = 5 * std::numbers::pi / 180;
+
+// Whether a field's coordinates are angles about a pole that was moved.
+bool has_rotated_pole(const FileVariable& field, const CoordinatePair& cells,
+                      const Dataset& dataset);
+
+// Coordinates2D::rotation for such cells, by the grid mapping of each file's part of a field.
+// Throws BadInput if that is missing, or if the files differ in it.
+std::array<Position, 3> find_rotation(std::span<const FileVariable> parts,
+                                      const CoordinatePair& cells, const Dataset& dataset);
 
 // For an eastward u whose cells have no true longitudes, so that it would be taken to point along
 // x. Throws BadInput if its projection says otherwise, or is missing or not known.

@@ -62,36 +62,93 @@ std::optional<Selection::Range> range_in(const std::string& text, bool may_be_da
   return std::nullopt;
 }
 
-// A number is a value of the coordinate, unless it may be a year and only that selects anything.
+// The same, but digits may also run together as in the names of files, from 202001 to
+// 20200131235959.
+Date typed_date(const std::string& text) {
+  if (text.size() < 6 || text.size() > 14 || text.size() % 2 != 0 ||
+      text.find_first_not_of("0123456789") != std::string::npos) {
+    return date_in(text);
+  }
+  std::string apart = text.substr(0, 4);
+  for (std::size_t at = 4; at < text.size(); at += 2)
+    apart += "--T::"[at / 2 - 2] + text.substr(at, 2);
+  return date_in(apart);
+}
+
+// Infinite if there is no step but 0.
+double least_step(std::span<const double> values) {
+  double least = INFINITY;
+  for (std::size_t i = 1; i < values.size(); ++i) {
+    if (values[i] != values[i - 1]) least = std::min(least, std::abs(values[i] - values[i - 1]));
+  }
+  return least;
+}
+
+// A float is printed with seven digits, so an end that was copied from a listing may be so far off.
+constexpr double printed_precision = 5e-7;
+constexpr double float_precision = 0x1p-24;
+
+std::vector<bool> snapshots_between(double from, double to, const ModelAxes& axes) {
+  const double step = least_step(axes.time.values);
+  std::vector<bool> is_in(axes.snapshots);
+  for (std::int64_t t = 0; t < axes.snapshots; ++t) {
+    const double value = axes.time.values[t];
+    const double stored = axes.time_errors.empty() ? 0 : axes.time_errors[t];
+    const double summed = 1e-12 * std::max(std::abs(value), std::isinf(step) ? 0 : step);
+    const double slack =
+        std::min(stored * (printed_precision / float_precision) + summed, step / 4);
+    is_in[t] = from - slack <= value && value <= to + slack;
+  }
+  return is_in;
+}
+
+// A number is a value of the coordinate, unless it may be a date and only that selects anything.
 std::vector<bool> selected_snapshots(const Selection& selection, const ModelAxes& axes) {
   const auto [from, to] = selection.ranges[time_axis].value_or(Selection::Range());
   const auto both = [&, ends = std::array{from, to}](const auto& is_so) {
     return std::ranges::all_of(ends, [&](auto& end) { return end.empty() || is_so(end); });
   };
   const bool are_numbers = both(number_in);
-  const bool are_dates =
-      both([&](auto& end) { return !date_in(end).empty() && (!are_numbers || end.size() == 4); });
+  const bool are_dates = both([&](auto& end) {
+    const Date date = typed_date(end);
+    return date.size() > 1 || (!date.empty() && (!are_numbers || end.size() == 4));
+  });
   if (!are_numbers && !are_dates) refuse(selection, time_axis, "has a date and a number");
   if (axes.time.values.empty())
     refuse(selection, time_axis, "needs times, and the files lack them");
   if (!are_numbers && axes.dates.empty()) {
     refuse(selection, time_axis, "has dates, and the files' times name none; give their numbers");
   }
-  std::vector<bool> by_value(axes.snapshots);
+  const double least = number_in(from).value_or(-INFINITY);
+  const double greatest = number_in(to).value_or(INFINITY);
+  std::vector<bool> by_value =
+      are_numbers ? snapshots_between(least, greatest, axes) : std::vector<bool>(axes.snapshots);
+  if (!are_dates || axes.dates.empty()) return by_value;
+  const auto has_whole_year = [](const std::string& end) {
+    return std::min(end.find('-'), end.size()) > 2;
+  };
+  if (!both(has_whole_year) && date_in(axes.dates.front()) > Date{1000}) {
+    refuse(selection, time_axis,
+           "has a date that does not begin with its year; write it as 2020-01-31");
+  }
   std::vector<bool> by_date(axes.snapshots);
-  const Date first = date_in(from);
-  Date last = date_in(to);
+  const Date first = typed_date(from);
+  Date last = typed_date(to);
+  const bool is_beyond_values = (first.size() > 1 && least < std::ranges::min(axes.time.values)) ||
+                                (last.size() > 1 && greatest > std::ranges::max(axes.time.values));
   last.resize(6, INT32_MAX);  // the end of its year, month or day
   for (std::int64_t t = 0; t < axes.snapshots; ++t) {
-    const double value = axes.time.values[t];
-    by_value[t] = are_numbers && number_in(from).value_or(value) <= value &&
-                  value <= number_in(to).value_or(value);
-    if (!are_dates || axes.dates.empty()) continue;
     const Date date = date_in(axes.dates[t]);
     by_date[t] = first <= date && date <= last;
   }
-  if (std::ranges::count(by_date, true) == 0) return by_value;
   if (std::ranges::count(by_value, true) == 0 || by_value == by_date) return by_date;
+  if (std::ranges::count(by_date, true) == 0 && !is_beyond_values) return by_value;
+  if (std::max(from.size(), to.size()) > 4) {
+    refuse(
+        selection, time_axis,
+        fmt::format("may mean dates or {}; write a date as 2020-01-31, or a number as 20200131.0",
+                    axes.time.units));
+  }
   refuse(selection, time_axis,
          fmt::format("may mean years or {}; write a year as 2019-01:2019-12, or a number as 2019.0",
                      axes.time.units));
@@ -136,13 +193,21 @@ Interval::Interval(const Selection& selection, ModelAxes::Axis axis, const Model
   if (is_of_longitudes_ && !std::isfinite(to_ - from_)) {
     refuse(selection, axis, "needs both ends, since longitudes go around");
   }
+  if (axis == depth_axis || !axes.curvilinear) {
+    least_step_ = least_step((axis == depth_axis ? axes.depth
+                              : axis == y_axis   ? axes.y
+                                                 : axes.x)
+                                 .values);
+  }
   if (from_ <= to_) return;
   is_of_longitudes_ ? void(to_ += 360 * std::ceil((from_ - to_) / 360)) : std::swap(from_, to_);
 }
 
-// A coordinate that was stored as a float still equals the end that it was rounded from.
+// A coordinate that was stored as a float still equals the end that it was rounded from, and
+// the one that it is printed as.
 bool Interval::holds(double value) const {
-  const double slack = 6e-8 * std::max(std::abs(value), is_of_longitudes_ ? 360 : 1e-4);
+  const double slack = std::max(6e-8 * std::max(std::abs(value), is_of_longitudes_ ? 360 : 1e-4),
+                                std::min(printed_precision * std::abs(value), least_step_ / 4));
   if (is_of_longitudes_) value -= 360 * std::floor((value + slack - from_) / 360);
   return from_ - slack <= value && value <= to_ + slack;
 }

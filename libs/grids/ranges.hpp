@@ -22,6 +22,7 @@ class Interval {
   double from_;
   double to_;
   bool is_of_longitudes_;
+  double least_step_ = 0;  // of a 1-D coordinate
 };
 
 // The shortest that has all the marked cells, or nothing if there are none.

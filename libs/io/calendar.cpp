@@ -104,8 +104,9 @@ struct TimeOrigin {
 
 std::optional<TimeOrigin> parse_epoch(const std::string& units, const std::string& calendar_name) {
   static const std::regex pattern(R"( *([a-z]+) +since +(\d{1,6})-(\d\d?)-(\d\d?))"
-                                  R"((?:(?:t| +)(\d\d?)(?::(\d\d?)(?::(\d\d?(?:\.\d*)?))?)?)?)"
-                                  R"( *(?:z|utc|gmt|([+-]?)(\d\d?)(?::?(\d\d))?)? *)");
+                                  R"((?:(?:t| +)(\d\d?)(?:(?::|(?=\d\d))(\d\d?))"
+                                  R"((?:(?::|(?=\d\d))(\d\d?(?:\.\d*)?))?)?)?)"
+                                  R"( *(?:z|utc|gmt|([-+ ])(\d\d?)(?::?(\d\d))?)? *)");
   constexpr std::size_t max_units_length = 100;
   const std::string text = io::lowered(units.substr(0, max_units_length));
   const std::optional<Calendar> calendar = calendar_named(calendar_name);
@@ -115,6 +116,10 @@ std::optional<TimeOrigin> parse_epoch(const std::string& units, const std::strin
   const Date origin{whole(2), whole(3), whole(4)};
   const std::optional<double> unit = seconds_in(parts[1], *calendar);
   if (!unit || origin.month < 1 || origin.month > 12 || origin.day < 1) return std::nullopt;
+  if (date_of(day_number(origin, *calendar), *calendar) != origin || whole(5) > 24 ||
+      whole(6) > 59 || whole(7) > 60 || whole(9) > 14 || whole(10) > 59) {
+    return std::nullopt;
+  }
 
   const std::int64_t zone = (parts[8] == "-" ? -60 : 60) * (whole(9) * 60 + whole(10));
   return TimeOrigin{
@@ -148,6 +153,25 @@ bool convert_times(std::span<double> times, const std::string& units, const std:
   const auto convert = io::time_conversion({units, calendar}, {new_units, new_calendar});
   if (convert) std::ranges::transform(times, times.begin(), *convert);
   return convert.has_value();
+}
+
+double make_times_exact(std::span<double> times, std::string& units, const std::string& calendar) {
+  const std::optional<TimeOrigin> epoch = parse_epoch(units, calendar);
+  const auto is_exact = [](double time) { return time * 1024 == std::round(time * 1024); };
+  if (!epoch || std::ranges::all_of(times, is_exact)) return 1;
+  constexpr double max_error_seconds = 1e-4;  // of a conversion between epochs that lie far apart
+  for (const char* name : {"days", "hours", "minutes", "seconds"}) {
+    const double seconds = seconds_in(name, epoch->calendar).value_or(1);
+    const double factor = epoch->unit_seconds / seconds;
+    const auto is_whole = [&](double time) {
+      return std::abs(std::remainder(time * factor, 1)) * seconds < max_error_seconds;
+    };
+    if (factor < 1 || !std::ranges::all_of(times, is_whole)) continue;
+    for (double& time : times) time = std::round(time * factor);
+    if (factor > 1) units = name + units.substr(io::lowered(units).find(" since "));
+    return factor;
+  }
+  return 1;
 }
 
 std::optional<std::string> format_date(double value, const std::string& units,

@@ -124,6 +124,11 @@ void Series::read_times(const std::vector<Variable>& parts) {
   }
 }
 
+bool Series::has_converted_times() const {
+  return std::ranges::any_of(of_files_,
+                             [&](const FileDates& own) { return own.units != time_units_; });
+}
+
 std::vector<std::string> Series::dates() const {
   std::vector<std::string> dates;
   for (const auto& [values, units, calendar] : of_files_) {

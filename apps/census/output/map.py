@@ -139,7 +139,7 @@ def draw_sea(figure, axes, projection, about, x, y, speed):
 
 
 def draw_eddies(axes, projection, about, track, snapshot, rotation, x, y, radius):
-    colors = COLORS[((rotation * y if about["spherical"] else rotation) > 0).astype(int)]
+    colors = COLORS[((rotation * y if about["spherical"] else rotation) > 1e-9).astype(int)]
     points = np.stack(projection.place(x, y), axis=1)
     order = np.lexsort((snapshot, track))
     start, end = order[:-1], order[1:]

@@ -33,6 +33,14 @@ struct Coordinates2D {
   // missing. It is called in any worker, for the same values every time, and may throw.
   std::function<void(const Box& box, double* x, double* y)> read;
 
+  // If x and y are angles about a rotated pole: the true positions of its points (0, 0), (90, 0)
+  // and (0, 90).
+  std::optional<std::array<Position, 3>> rotation{};
+
+  // The first and the last of the columns that close around the globe, if that is known already, as
+  // it is for some rows of a larger grid.
+  std::optional<std::array<std::int64_t, 2>> ring{};
+
   // Coordinates that are already in memory, in C order. Throws std::invalid_argument unless both
   // have rows * columns values.
   static Coordinates2D in_memory(std::int64_t rows, std::int64_t columns, std::vector<double> x,

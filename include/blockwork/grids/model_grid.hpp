@@ -117,6 +117,8 @@ struct ModelAxes {
   Coordinate1D y;
   Coordinate1D x;
   std::string calendar;
+  std::vector<double> time_errors{};    // by how much rounding may have changed each time, if known
+  bool has_converted_times = false;     // whether the files count them in different units
   std::vector<std::int64_t> time_gaps;  // the snapshots before which tracks end: see gaps_in_time
   // For each snapshot, as in 2019-02-23T00:00:00. There are none unless the input has a calendar.
   std::vector<std::string> dates;
@@ -126,7 +128,7 @@ struct ModelAxes {
   std::optional<double> least_longitude;
   // With 2-D coordinates, the values of `x` and `y` above only count the columns and rows.
   std::optional<CurvilinearGrid> curvilinear;
-  std::vector<double> middle_row{};  // its x and then its y, which tell one such grid from another
+  std::vector<double> middle_row{};  // its x, y and any rotation, which tell such grids apart
   // As the files have them, before anything is left out. An axis that they lack has no name.
   std::vector<std::string> input_dimensions{};
   Coords input_shape{};

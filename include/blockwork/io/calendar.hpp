@@ -29,6 +29,11 @@ std::optional<std::int64_t> timestamp_of(const std::string& date, const std::str
 bool convert_times(std::span<double> times, const std::string& units, const std::string& calendar,
                    const std::string& new_units, const std::string& new_calendar);
 
+// An hour is no exact fraction of a day, so times that were converted may decode a nanosecond off.
+// If any is inexact, this counts them all in the longest of days, hours, minutes and seconds in
+// which they are whole, from the same epoch. Returns the factor by which the numbers grew.
+double make_times_exact(std::span<double> times, std::string& units, const std::string& calendar);
+
 // The snapshots that follow a gap, before which every track ends. A gap is a step of over five
 // times the median of the (up to nine) steps before it, so later snapshots never change the answer.
 // Times may rise or fall. Steps of 0, to or from NaN, or against the first step are passed over.

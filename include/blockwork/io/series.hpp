@@ -43,6 +43,9 @@ class Series {
 
   // The time of each snapshot, or NaN, in the units of the first file that has any.
   const std::vector<double>& times() const { return times_; }
+  // By how much rounding may have changed each of those.
+  const std::vector<double>& time_errors() const { return errors_; }
+  bool has_converted_times() const;  // whether any file has other units
   const std::string& time_units() const { return time_units_; }
   const std::string& calendar() const { return calendar_; }
   // The date of each snapshot by its own file's calendar, as format_date gives it. There are none
@@ -77,7 +80,7 @@ class Series {
   Variable values_;
   std::vector<FileDates> of_files_;
   std::vector<double> times_;
-  std::vector<double> errors_;  // by how much rounding may have changed each time
+  std::vector<double> errors_;
   std::vector<std::int64_t> gaps_;
   std::string time_units_;
   std::string calendar_;

@@ -52,6 +52,8 @@ def open_labels(path: str | os.PathLike, like: "xarray.DataArray | xarray.Datase
         raise BadInput(f"{os.fspath(path)} does not hold the labels of a census")
     _as_opened[_outputs.absolute(path)] = file["eddy"].reset_coords(drop=True)
     like = _variable_on_cells(file, like) if isinstance(like, xarray.Dataset) else like
+    scalars = _scalar_axes(file, like)
+    like = like.expand_dims(scalars)
     dims = _dims_of(file, like)
     places = {own: _places(file, own, like, dim) for own, dim in dims.items()}
     _check_maps(file, like, dims, places)
@@ -66,8 +68,24 @@ def open_labels(path: str | os.PathLike, like: "xarray.DataArray | xarray.Datase
             labels = labels.where(xarray.Variable(own, found >= 0), -1)
     order = sorted(dims, key=lambda own: like.dims.index(dims[own]))
     coords = {name: one.variable for name, one in like.coords.items() if set(one.dims) <= set(dims.values())}
-    return xarray.DataArray(labels.transpose(*order)._data, coords, [dims[own] for own in order], "eddy",
-                            {"long_name": file["eddy"].attrs["long_name"]})
+    lined_up = xarray.DataArray(labels.transpose(*order)._data, coords, [dims[own] for own in order], "eddy",
+                                {"long_name": file["eddy"].attrs["long_name"]})
+    return lined_up.squeeze(scalars) if scalars else lined_up
+
+
+def _scalar_axes(file: Any, like: Any) -> list[Hashable]:
+    """The time and the depth of which `like` has picked one, if the labels have theirs to compare."""
+    roles = {axis.role for axis in describe(like).values()}
+    scalars = {name: describe(like.expand_dims([name]))[name].role for name, one in like.coords.items() if not one.dims}
+    found = []
+    for own in "time", "depth":
+        name = file.attrs.get(f"input_{own}")
+        if own not in file.variables or name in like.dims or _ROLES[own] in roles or (own == "depth" and not name):
+            continue
+        # The date of an input without a time axis is in the labels too.
+        fitting = [one for one, role in scalars.items() if role == _ROLES[own]]
+        found += [name] if name in scalars else [own] if own in fitting else fitting if len(fitting) == 1 else []
+    return found
 
 
 def _not_on_cells(reason: str) -> BadInput:
