@@ -55,6 +55,13 @@ Catalog::Catalog(Options options)
     if (std::ranges::count(sources_, column.name) == 0) add_column(column.name);
   }
   describe_positions();
+  for (bw::Column& column : columns_) {
+    if (!is_real(column))
+      continue;  // Real numbers are read unpacked, with NaN for what is missing.
+    for (const char* name : {"scale_factor", "add_offset", "_FillValue", "missing_value",
+                             "_Unsigned", "valid_range", "valid_min", "valid_max"})
+      column.options.attributes.erase(name);
+  }
 }
 
 void Catalog::refuse(const std::string& reason) const {
@@ -69,6 +76,10 @@ std::optional<std::size_t> Catalog::place_of(const std::string& name) const {
 
 void Catalog::add_column(const std::string& name) {
   const bw::Column* const stored = table_.find(name);
+  if (stored == nullptr && table_.columns().size() == 1) {
+    refuse(fmt::format("has the one column '{:.40}': save it with commas between its columns",
+                       table_.columns()[0].name));
+  }
   if (stored == nullptr)
     refuse(fmt::format("is no catalog of eddies: it has no column '{}'", name));
   sources_.push_back(name);
@@ -164,6 +175,12 @@ Word Catalog::parse(std::size_t place, const std::string& text) const {
   if (place == at_time) {
     const std::string calendar = text_of(columns_[at_time], "calendar");
     if (const std::optional<double> time = time_of(text, calendar)) return word(*time);
+    if (!time_of(text, "all_leap") && !time_of(text, "360_day")) {
+      refuse(
+          fmt::format("has the date '{:.40}', which is none in any calendar: save dates as in "
+                      "2020-01-31T12:00:00",
+                      text));
+    }
     refuse(fmt::format("has the date '{:.40}', which the calendar {} lacks: name another, as in {}",
                        text, calendar, options_.spelled("calendar", "360_day")));
   }

@@ -31,14 +31,19 @@ void take_line(std::string_view& text, std::vector<std::string_view>& fields) {
   text.remove_prefix(start);
 }
 
+std::string_view unquoted(std::string_view field) {
+  return field.size() >= 2 && field.front() == '"' ? field.substr(1, field.size() - 2) : field;
+}
+
 bool parse(std::string_view field, std::string& word) {
-  if (field.size() >= 2 && field.front() == '"') field = field.substr(1, field.size() - 2);
+  field = unquoted(field);
   for (std::size_t i = 0; i < field.size(); i += field[i] == '"' ? 2 : 1) word += field[i];
   return true;
 }
 
 template <class Number>
 bool parse(std::string_view field, Number& number) {
+  field = unquoted(field);
   if (std::is_floating_point_v<Number> && field.empty()) field = "nan";  // as pandas saves it
   const char* const end = field.data() + field.size();
   const auto [stop, error] = std::from_chars(field.data(), end, number);
@@ -54,11 +59,13 @@ class StoredCsv final : public StoredTable {
     find_lines(*file);
     const std::string header = file->read(0, marks_.front().offset);
     std::string_view rest = header;
+    if (rest.starts_with("\xEF\xBB\xBF")) rest.remove_prefix(3);  // a spreadsheet's byte-order mark
     std::vector<std::string_view> names;
     take_line(rest, names);
     for (const std::string_view name : names) {
       parse(name, columns.emplace_back(Column{"", DataType::text}).name);
     }
+    if (columns.size() > 1) rows -= blank_last_lines_;
   }
 
   void read(std::int64_t first, std::int64_t count, std::span<const Wanted> all) const override {
@@ -121,6 +128,8 @@ class StoredCsv final : public StoredTable {
         if (after - next.offset > max_line_bytes) refuse(path, "is not a CSV: a line has no end");
         if (end == std::string_view::npos) break;
         if (is_quoted) continue;
+        const bool has_return = end > 0 && text[end - 1] == '\r';
+        blank_last_lines_ = after - next.offset == (has_return ? 2 : 1) ? blank_last_lines_ + 1 : 0;
         next = {next.row + 1, after};
         if (marks_.empty() || after - marks_.back().offset >= bytes_between_marks) {
           marks_.push_back(next);
@@ -133,6 +142,7 @@ class StoredCsv final : public StoredTable {
   }
 
   FileVersion version_;
+  std::int64_t blank_last_lines_ = 0;
   std::vector<Mark> marks_;  // from the first row to the end of the last
 };
 

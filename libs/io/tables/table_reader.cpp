@@ -1,6 +1,7 @@
 #include <fmt/format.h>
 
 #include <blockwork/io/dataset.hpp>
+#include <cmath>
 
 #include "io/data_type.hpp"
 #include "io/input_file.hpp"
@@ -61,6 +62,20 @@ std::shared_ptr<const io::StoredTable> open_table(const std::string& path) {
   io::refuse(path, "the name of a table must end in .csv, .parquet, .nc or .zarr");
 }
 
+// xarray's where() turns integers into real numbers, which hold them exactly up to 2^53.
+void read_as_integers(const TableReader& table, std::int64_t first, std::int64_t count,
+                      const Column& column, std::vector<std::int64_t>& integers) {
+  std::vector<double> reals;
+  table.read(first, count, {{column.name, &reals}});
+  const double limit = column.type == DataType::float32 ? 0x1p24 : 0x1p53;
+  integers.clear();
+  for (const double real : reals) {
+    if (!(std::abs(real) < limit) || real != std::round(real))
+      io::refuse(table.path(), fmt::format("'{}' does not hold integers", column.name));
+    integers.push_back(static_cast<std::int64_t>(real));
+  }
+}
+
 }  // namespace
 
 TableReader::TableReader(const std::string& path) : table_(open_table(path)) {}
@@ -87,6 +102,10 @@ void TableReader::read(std::int64_t first, std::int64_t count,
   for (const auto& [name, values] : wanted) {
     const Column* const column = find(name);
     if (column == nullptr) io::refuse(path(), fmt::format("has no column '{}'", name));
+    if (values.index() == 0 && column->type <= DataType::float64) {
+      read_as_integers(*this, first, count, *column, *std::get<0>(values));
+      continue;
+    }
     const std::array fits{is_number(column->type) && column->type > DataType::float64,
                           is_number(column->type), !is_number(column->type)};
     if (!fits[values.index()] && io::format_of(path()) != io::Format::csv) {
