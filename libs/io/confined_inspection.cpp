@@ -184,7 +184,7 @@ Message ask_an_inspector(const InputFile& file, Inspect inspect) {
   constexpr std::size_t max_files_of_a_process = 1024;  // The libraries leak a little with each.
   // With a store, a process mostly waits.
   Inspectors::Turn turn(Inspectors::of(inspect), file.is_on_shared_file_system() ? 8 : 1);
-  for (int deadlocks = 0;;) {
+  for (int losses = 0;;) {
     std::unique_ptr<Inspector> inspector = std::move(turn.inspector);
     const bool is_fresh = !inspector;
     if (is_fresh) inspector = std::make_unique<Inspector>(inspect);
@@ -196,8 +196,8 @@ Message ask_an_inspector(const InputFile& file, Inspect inspect) {
       if (is_sound || is_fresh) return message;
     } catch (const Forked::Crashed&) {
       if (is_fresh) throw;
-    } catch (const Forked::Deadlocked&) {
-      if (++deadlocks > max_deadlocked_forks) throw;
+    } catch (const Forked::Lost&) {
+      if (++losses > max_deadlocked_forks) throw;
     }
   }
 }

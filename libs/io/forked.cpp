@@ -110,6 +110,28 @@ void Forked::end() const {
   }
 }
 
+void Forked::start_again() {
+  ++restarts_;
+  end();
+  child_ = -1;
+  start();
+}
+
+// For a child that has closed its pipe, which it does only by ending. No file causes these signals.
+bool Forked::was_killed() const {
+  siginfo_t ending{};
+  const auto has_ended = [&](std::chrono::milliseconds time) {
+    const auto until = std::chrono::steady_clock::now() + time;
+    while (waitid(P_PID, child_, &ending, WEXITED | WNOWAIT | WNOHANG) == 0 && ending.si_pid == 0) {
+      if (std::chrono::steady_clock::now() >= until) return false;
+      std::this_thread::sleep_for(std::chrono::milliseconds(1));
+    }
+    return true;
+  };
+  return wait_for_input(has_ended) && ending.si_code == CLD_KILLED &&
+         (ending.si_status == SIGKILL || ending.si_status == SIGTERM || ending.si_status == SIGHUP);
+}
+
 bool Forked::wait_for_result(std::chrono::milliseconds time) {
   const auto until = std::chrono::steady_clock::now() + time;
   do {
@@ -119,13 +141,9 @@ bool Forked::wait_for_result(std::chrono::milliseconds time) {
     if (poll(&pipe, 1, static_cast<int>(std::clamp(left, {}, deadlock_check_interval).count())) > 0)
       return true;
     // A confined child is in a dialogue with its parent, which cannot be repeated.
-    if (input_ >= 0 && is_deadlocked(child_)) throw Deadlocked();
-    if (rights_ == Rights::all && deadlocks_ < max_deadlocked_forks && is_deadlocked(child_)) {
-      ++deadlocks_;
-      end();
-      child_ = -1;
-      start();
-    }
+    if (input_ >= 0 && is_deadlocked(child_)) throw Lost("has deadlocked");
+    if (rights_ == Rights::all && restarts_ < max_deadlocked_forks && is_deadlocked(child_))
+      start_again();
   } while (std::chrono::steady_clock::now() < until);
   return false;
 }
@@ -150,8 +168,15 @@ Bytes Forked::receive_header_of(const std::string& path) {
   std::size_t size = 0;
   if (transfer(read, from_child_.get(), &size, sizeof size) && size <= max_result_bytes) {
     Bytes bytes(size);
-    ++results_received_;
-    if (transfer(read, from_child_.get(), bytes.data(), size)) return bytes;
+    if (transfer(read, from_child_.get(), bytes.data(), size)) {
+      ++results_received_;
+      return bytes;
+    }
+  }
+  if (size <= max_result_bytes && was_killed()) {
+    if (rights_ != Rights::all || restarts_ >= max_deadlocked_forks) throw Lost("was killed");
+    start_again();
+    return receive_header_of(path);
   }
   throw Crashed(path + ": is so damaged that reading its header crashed; copy it again");
 }

@@ -24,13 +24,15 @@ class Forked {
   struct Crashed : BadInput {
     using BadInput::BadInput;
   };
-  // A confined child has inherited a lock that another thread held, and is of no use.
-  struct Deadlocked : JobFailed {
-    Deadlocked() : JobFailed("the process that reads headers has deadlocked; try again") {}
+  // The child is of no use, through no fault of its file: it has inherited a lock that another
+  // thread held, or was killed from outside.
+  struct Lost : JobFailed {
+    explicit Lost(const std::string& how)
+        : JobFailed("the process that reads headers " + how + "; try again") {}
   };
 
   // `work` may send any number of results. Throws JobFailed if no process can be started.
-  // With all rights it is run again if it deadlocks, and must then send the same results. A
+  // With all rights it is run again if it is Lost, and must then send the same results. A
   // confined child that is given an `input` keeps no other descriptor.
   explicit Forked(std::function<void(const Send&)> work, Rights rights = Rights::all,
                   int input = -1);
@@ -47,13 +49,15 @@ class Forked {
 
   void start();
   void end() const;
+  void start_again();
+  bool was_killed() const;
   bool wait_for_result(std::chrono::milliseconds time);
 
   std::function<void(const Send&)> work_;
   Rights rights_;
   int input_;
   std::size_t results_received_ = 0;
-  int deadlocks_ = 0;
+  int restarts_ = 0;
   std::shared_ptr<Count> signs_of_progress_;  // in memory that is shared with the child
   pid_t child_ = -1;
   Fd from_child_;
