@@ -151,6 +151,17 @@ std::size_t decompress_szip(In in, Out out, std::span<const std::uint32_t> param
   return size;
 }
 
+std::size_t remove_padding(In in, Out out, std::span<const std::uint32_t> parameters) {
+  require(parameters.size() == 2 && parameters[0] > 0 && parameters[1] > 0, "it has no cells");
+  const std::size_t slabs = parameters[0];
+  const std::size_t kept_bytes = in.size() / slabs / parameters[1];
+  require(kept_bytes * slabs * parameters[1] == in.size() && kept_bytes * slabs <= out.size(),
+          "it has the wrong size");
+  for (std::size_t i = 0; i < slabs && kept_bytes > 0; ++i)
+    std::memcpy(&out[i * kept_bytes], &in[i * kept_bytes * parameters[1]], kept_bytes);
+  return kept_bytes * slabs;
+}
+
 // Returns the decoded bytes, which are a part of `in` or of `out`.
 In undo(const Codec& codec, const Coords& chunk_shape, In in, Out out) {
   using enum Codec::Kind;
@@ -167,6 +178,8 @@ In undo(const Codec& codec, const Coords& chunk_shape, In in, Out out) {
       require(in.size() <= out.size() && !codec.parameters.empty(), "it has the wrong size");
       unshuffle(in, codec.parameters[0], out);
       return out.first(in.size());
+    case padding:
+      return out.first(remove_padding(in, out, codec.parameters));
     case zlib:
     case gzip:
       return out.first(inflate(in, out, codec.kind == gzip));
@@ -182,6 +195,7 @@ In undo(const Codec& codec, const Coords& chunk_shape, In in, Out out) {
       return out.first(decompress_szip(in, out, codec.parameters));
     case delta:
     case scaling:
+    case byte_swap:
       return out.first(undo_number_filter(codec, in, out));
   }
   throw Malformed("its codec is unknown");
@@ -215,12 +229,25 @@ In verify_crc32c(In bytes) {
   return data;
 }
 
+double growth_by(std::span<const Codec> codecs) {
+  double growth = 1;
+  for (const Codec& codec : codecs) {
+    if (codec.kind == Codec::Kind::scaling) growth *= growth_by_scaling(codec);
+    if (codec.kind == Codec::Kind::padding && !codec.parameters.empty())
+      growth *= std::max(codec.parameters.back(), 1U);
+  }
+  return growth;
+}
+
 void decode_chunk(std::span<const Codec> codecs, std::uint32_t skipped, const Coords& chunk_shape,
                   In stored, Out out) {
   std::vector<const Codec*> applied;
-  for (std::size_t i = 0; i < codecs.size(); ++i) {
-    if (i >= 32 || (skipped >> i & 1) == 0) applied.push_back(&codecs[i]);
+  for (const Codec& codec : codecs) {
+    const bool has_bit = codec.kind != Codec::Kind::padding;
+    if (!has_bit || (skipped & 1) == 0) applied.push_back(&codec);
+    if (has_bit) skipped >>= 1;
   }
+  const std::size_t most_bytes = out.size() * static_cast<std::size_t>(growth_by(codecs));
   const Codec* last_step = nullptr;
   if (!applied.empty() && is_undone_in_place(*applied.front(), out.size())) {
     last_step = applied.front();
@@ -233,8 +260,8 @@ void decode_chunk(std::span<const Codec> codecs, std::uint32_t skipped, const Co
     Out target = out;
     if (i > 0 && !is_checksum(codec)) {
       // What an earlier codec made of the cells may be a little larger than they are.
-      const std::size_t slack = codec.kind == Codec::Kind::transpose ? 0 : out.size() / 64 + 1024;
-      target = scratch[turn++ % 2].take(out.size() + slack);
+      const std::size_t room = most_bytes + most_bytes / 64 + 1024;
+      target = scratch[turn++ % 2].take(codec.kind == Codec::Kind::transpose ? out.size() : room);
     }
     stored = undo(codec, chunk_shape, stored, target);
   }

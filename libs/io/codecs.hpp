@@ -15,6 +15,9 @@ struct Codec {
   enum class Kind : std::uint8_t {
     transpose,  // its parameters are the axes, in the order in which they are stored
     shuffle,    // its parameter is the size of an element
+    // The chunk reaches beyond a surplus axis. Its parameters are the cells along the axes before
+    // that, and along that one.
+    padding,
     fletcher32,
     crc32c,
     zlib,
@@ -24,15 +27,20 @@ struct Codec {
     lz4,  // a block that follows its decoded size, as numcodecs writes it
     bzip2,
     szip,   // its parameters are those of HDF5's filter
-    delta,  // these two are of number_filters.hpp
+    delta,  // these three are of number_filters.hpp
     scaling,
+    byte_swap,
   };
   Kind kind = Kind::zlib;
   std::vector<std::uint32_t> parameters{};
 };
 
-// Undoes the codecs, the last first, leaving out those whose bit is set in `skipped`. `out` has the
-// size of the chunk. Throws Malformed, with the reason, unless the result fills it exactly.
+// By what factor the cells may have grown on their way through the codecs, before compression.
+double growth_by(std::span<const Codec> codecs);
+
+// Undoes the codecs, the last first, leaving out those whose bit is set in `skipped`, in which
+// padding has none. `out` has the size of the chunk. Throws Malformed, with the reason, unless the
+// result fills it exactly.
 void decode_chunk(std::span<const Codec> codecs, std::uint32_t skipped, const Coords& chunk_shape,
                   std::span<const std::byte> stored, std::span<std::byte> out);
 

@@ -3,6 +3,7 @@
 
 #include <algorithm>
 #include <blockwork/io/dataset.hpp>
+#include <numeric>
 #include <set>
 
 #include "io/cache/chunk_reader.hpp"
@@ -131,18 +132,27 @@ Variable Dataset::variable(const std::string& name, const JoinOptions& options) 
 
   int axis = 0;
   std::string dimension = "time";
+  bool has_time = false;
   for (const DataFile& file : files) {
     if (const std::optional<int> found = file.time_axis(*file.find(name))) {
-      axis = *found;
-      dimension = file.find(name)->dimensions[axis];
-      break;
+      const bool is_long = file.find(name)->shape[*found] != 1;
+      if (is_long || !has_time) axis = *found;
+      if (!std::exchange(has_time, true)) dimension = file.find(name)->dimensions[axis];
+      if (is_long) break;
     }
   }
   std::vector<Variable> parts;
   for (const DataFile& file : files) {
-    const Variable part = file.variable(name);
+    Variable part = file.variable(name);
     const std::optional<int> own = file.time_axis(part.info());
-    if (own && *own != axis) {
+    if (own && *own != axis && part.shape()[*own] == 1 && axis < part.shape().size()) {
+      // A single snapshot may have been given the place of a surplus axis.
+      std::vector<int> order(part.shape().size());
+      std::iota(order.begin(), order.end(), 0);
+      order.erase(order.begin() + *own);
+      order.insert(order.begin() + axis, *own);
+      part = part.with_axes(order);
+    } else if (own && *own != axis) {
       io::refuse(file.path(), fmt::format("'{}' has time at another place among its axes than in "
                                           "earlier files; order them alike (ncpdq -a)",
                                           name));

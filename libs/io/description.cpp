@@ -183,7 +183,7 @@ AxisRole role_of(const VariableInfo& coordinate) {
   const std::string units = lowered(written_units(coordinate));
   const bool is_vertical =
       (is_among(lowered(coordinate.text("positive")), {"up", "down"}) &&
-       !units.starts_with("deg")) ||
+       io::length_of_degree(units) == 0) ||
       is_among(units, {"pa", "hpa", "mbar", "millibar", "millibars", "dbar", "decibar"});
   return is_vertical ? vertical : unknown;
 }
@@ -200,7 +200,8 @@ std::optional<Angle> angle_of(const VariableInfo& coordinate) {
   if (const char letter = compass_letter(units)) {
     return letter == 'e' ? Angle::longitude : Angle::latitude;
   }
-  if (!units.empty() && !units.starts_with("deg") && !units.starts_with("rad")) return std::nullopt;
+  if (!units.empty() && io::length_of_degree(units) == 0 && !units.starts_with("rad"))
+    return std::nullopt;
   const std::string standard = lowered(coordinate.text("standard_name"));
   const std::string name = lowered(coordinate.name);
   // Models give their maps all kinds of names, while `nlon` on an axis is an index.

@@ -108,7 +108,8 @@ void check_chunk_shape(Storage& storage) {
   if (shape.size() != storage.shape.size() || std::ranges::min(shape) < 1 ||
       bytes > max_array_bytes) {
     storage.unreadable = "has an impossible chunk shape, so the header is damaged";
-  } else if (!storage.codecs.empty() && bytes >= max_compressed_chunk_bytes) {
+  } else if (!storage.codecs.empty() &&
+             bytes * growth_by(storage.codecs) >= max_compressed_chunk_bytes) {
     storage.unreadable = "has compressed chunks of 4 GiB or more; store it in smaller ones";
   }
 }

@@ -43,6 +43,7 @@ struct Hdf5NewIndex {
   std::uint64_t chunk_bytes = 0;     // where the index does not say
   std::uint32_t skipped_codecs = 0;  // of a single chunk
   Coords strides;                    // between the numbers of adjacent chunks, along each axis
+  std::vector<int> surplus_axes{};   // which the keys of its tree have too
 };
 
 // The chunks that were written, by rising number.

@@ -1,5 +1,6 @@
 #include "io/number_filters.hpp"
 
+#include <algorithm>
 #include <array>
 #include <bit>
 #include <blockwork/errors.hpp>
@@ -47,10 +48,22 @@ Codec scaling_filter(DataType type, DataType stored, double scale, double offset
           {static_cast<std::uint32_t>(stored), static_cast<std::uint32_t>(type), a, b, c, d}};
 }
 
+Codec byte_swap_filter(DataType type) {
+  return {Codec::Kind::byte_swap, {static_cast<std::uint32_t>(type)}};
+}
+
+double growth_by_scaling(const Codec& codec) {
+  const auto bytes = [&](int at) {
+    return with_type(static_cast<DataType>(codec.parameters.at(at)),
+                     [](auto one) -> double { return sizeof one; });
+  };
+  return std::max(bytes(0) / bytes(1), 1.0);
+}
+
 std::size_t undo_number_filter(const Codec& codec, std::span<const std::byte> in,
                                std::span<std::byte> out) {
   const std::vector<std::uint32_t>& words = codec.parameters;
-  if (words.size() < (codec.kind == Codec::Kind::delta ? 1U : 6U) ||
+  if (words.size() < (codec.kind == Codec::Kind::scaling ? 6U : 1U) ||
       words[0] > static_cast<std::uint32_t>(DataType::uint64))
     throw Malformed("a filter on numbers has the wrong parameters");
   return with_type(static_cast<DataType>(words.at(0)), [&]<class T>(T sum) {
@@ -58,14 +71,24 @@ std::size_t undo_number_filter(const Codec& codec, std::span<const std::byte> in
       return transform<T, T>(
           in, out, [&](T step, std::size_t i) { return sum = i == 0 ? step : sum_of(sum, step); });
     }
+    if (codec.kind == Codec::Kind::byte_swap) {
+      using Cell = std::array<std::byte, sizeof(T)>;
+      return transform<Cell, Cell>(in, out, [](Cell cell, std::size_t) {
+        std::ranges::reverse(cell);
+        return cell;
+      });
+    }
     const auto scale = std::bit_cast<double>(Words{words.at(2), words.at(3)});
     const auto offset = std::bit_cast<double>(Words{words.at(4), words.at(5)});
-    const auto unscale = [=](T stored, std::size_t) {
-      return static_cast<double>(stored) / scale + offset;
-    };
-    return static_cast<DataType>(words[1]) == DataType::float32
-               ? transform<T, float>(in, out, unscale)
-               : transform<T, double>(in, out, unscale);
+    return with_type(static_cast<DataType>(words[1]), [&]<class Value>(Value) {
+      return transform<T, Value>(in, out, [=](T stored, std::size_t) {
+        if constexpr (std::is_integral_v<Value>) {
+          return static_cast<Value>(stored);
+        } else {
+          return static_cast<Value>(static_cast<double>(stored) / scale + offset);
+        }
+      });
+    });
   });
 }
 

@@ -1,6 +1,6 @@
 #pragma once
 
-// The filters of numcodecs that work on numbers, which are in this processor's byte order.
+// The filters of numcodecs that work on numbers.
 
 #include <blockwork/io/encoding.hpp>
 
@@ -10,10 +10,16 @@ namespace bw::io {
 
 // Each stored number is the difference from the one before.
 Codec delta_filter(DataType type);
-// A value is `stored / scale + offset` in float64. `type` is real, and no smaller than `stored`.
+// A value is `stored / scale + offset` in float64. If `type` is an integer, the number is only cast
+// to it.
 Codec scaling_filter(DataType type, DataType stored, double scale, double offset);
+// Puts numbers into the other byte order, since those two need this processor's.
+Codec byte_swap_filter(DataType type);
 
-// Undoes either, and returns how many bytes of `out` that has filled. Throws Malformed.
+// How many times larger than the values its stored numbers are, and at least 1.
+double growth_by_scaling(const Codec& codec);
+
+// Undoes any of them, and returns how many bytes of `out` that has filled. Throws Malformed.
 std::size_t undo_number_filter(const Codec& codec, std::span<const std::byte> in,
                                std::span<std::byte> out);
 

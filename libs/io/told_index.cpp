@@ -53,6 +53,8 @@ Storage checked(Storage told, const VariableInfo& variable) {
   storage.chunks = std::move(told.chunks);
   if (auto* tree = std::get_if<Hdf5BTree>(&storage.chunks))
     tree->surplus_axes = surplus_axes(variable);
+  if (auto* index = std::get_if<Hdf5NewIndex>(&storage.chunks))
+    index->surplus_axes = surplus_axes(variable);
   check_chunk_shape(storage);
   if (storage.unreadable.empty()) check_chunks(storage);
   return storage;

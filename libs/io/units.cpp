@@ -36,6 +36,7 @@ std::string with_symbols(std::string text) {
   text = io::lowered(std::regex_replace(text, mega, "$1mega"));
   std::erase_if(text, [](char letter) { return letter == '{' || letter == '}'; });
   if (const char letter = io::compass_letter(text)) return letter == 'e' ? "east" : "north";
+  if (!text.empty() && io::length_of_degree(text) == text.size()) return "degree";
   text = in_plain_letters(text);
   const auto word = [](const std::string& spellings) {
     return std::regex("(^|[^a-z_])(?:" + spellings + ")(?![a-z_])");
@@ -180,9 +181,16 @@ bool same_units(const std::string& a, const std::string& b) {
   return one == other || (is(*one, "degree") && (is(*other, "east") || is(*other, "north")));
 }
 
+std::size_t io::length_of_degree(std::string_view units) {
+  for (const std::string_view word : {"degree", "deg", "°", "º", "\xb0"}) {  // the last is Latin-1
+    if (units.starts_with(word)) return word.size();
+  }
+  return 0;
+}
+
 char io::compass_letter(std::string_view units) {
-  if (!units.starts_with("deg")) return 0;
-  units.remove_prefix(units.starts_with("degree") ? 6 : 3);
+  if (length_of_degree(units) == 0) return 0;
+  units.remove_prefix(length_of_degree(units));
   units.remove_prefix(std::min(units.find_first_not_of("s_ -,.("), units.size()));
   if (units.ends_with(')')) units.remove_suffix(1);
   if (units == "e" || units == "east" || units == "longitude") return 'e';

@@ -33,6 +33,9 @@ inline bool is_even(const TimeUnits& time) { return time.units.find('%') == std:
 
 std::string lowered(std::string text);
 
+// That of the word or the sign for a degree with which `units` begin, or 0.
+std::size_t length_of_degree(std::string_view units);
+
 // 'e' for degrees_east in any spelling, such as OSCAR's "degrees-east"; 'n' for north; otherwise 0.
 // `units` are in lower case.
 char compass_letter(std::string_view units);

@@ -13,7 +13,11 @@ FILTERS = {
     "bitround": ("f4", [nc.BitRound(9)]), "quantize": ("f8", [nc.Quantize(2, "f8")]),
     "narrowed": ("f8", [nc.Quantize(2, "f8", "f4")]), "astype": ("f4", [nc.AsType("i2", "f4")]),
     "delta": ("f4", [nc.Delta("f4")]), "wrapping delta": ("i1", [nc.Delta("i1")]),
-    "scaled": ("f4", [nc.FixedScaleOffset(0.3, 70, "f4", "i2"), nc.Delta("i2")])}
+    "scaled": ("f4", [nc.FixedScaleOffset(0.3, 70, "f4", "i2"), nc.Delta("i2")]),
+    "narrow delta": ("i4", [nc.Delta("i4", "i2")]), "narrow real delta": ("f8", [nc.Delta("f8", "f4")]),
+    "widened": ("f4", [nc.FixedScaleOffset(0.3, 70, "f4", "i8")])}
+BIG_ENDIAN = {"big delta": (">i4", [nc.Delta(">i4")]), "big astype": (">f8", [nc.AsType(">f4", ">f8")]),
+              "big scaled": ("f4", [nc.FixedScaleOffset(0.3, 70, "f4", ">i2")])}
 
 
 # In version 3, Zarr itself cannot read what quantize has narrowed.
@@ -26,6 +30,15 @@ def test_filters_give_the_values_that_zarr_does(tmp_path, name, version):
                    for one in filters]
     array = zarr.open_group(tmp_path / "a.zarr", zarr_format=version).create_array(
         "a", shape=(9, 11), chunks=(4, 5), dtype=dtype, filters=filters, fill_value=None if version == 2 else 0)
+    array[:] = np.random.default_rng(0).uniform(-120, 120, array.shape)
+    np.testing.assert_array_equal(np.asarray(bw.open(tmp_path / "a.zarr", "a")), array[:])
+
+
+@pytest.mark.parametrize("name, order", [*((name, "C") for name in BIG_ENDIAN), ("delta", "F"), ("scaled", "F")])
+def test_so_they_do_in_any_order_of_bytes_or_axes(tmp_path, name, order):
+    dtype, filters = (FILTERS | BIG_ENDIAN)[name]
+    array = zarr.open_group(tmp_path / "a.zarr", zarr_format=2).create_array(
+        "a", shape=(9, 11), chunks=(4, 5), dtype=dtype, filters=filters, fill_value=None, order=order)
     array[:] = np.random.default_rng(0).uniform(-120, 120, array.shape)
     np.testing.assert_array_equal(np.asarray(bw.open(tmp_path / "a.zarr", "a")), array[:])
 

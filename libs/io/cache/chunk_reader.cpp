@@ -115,7 +115,8 @@ void ChunkReader::for_each_view(const VariableLayout& variable, const Box& box,
     const auto done = std::erase_if(pending, [&](Pending& one) {
       std::optional<ChunkView> view = try_get(planner, one, began_at);
       if (!view) return false;
-      detail::input_counters().bytes_used += view->box.cells() * view->encoding->cell_bytes();
+      if (afterwards == Afterwards::release)
+        detail::input_counters().bytes_used += view->box.cells() * view->encoding->cell_bytes();
       visit(one.position, std::move(*view));
       while (const auto node = to_release.extract(key_of(one.part->chunk))) {
         release(planner, node.mapped());
@@ -175,6 +176,11 @@ bool ChunkReader::is_on_its_way(const VariableLayout& variable, const Box& box) 
 }
 
 void ChunkReader::release(const VariableLayout& variable, const Box& box) {
+  // Cells that are kept may be viewed many times, so they are counted only now.
+  for (const Segment& segment : variable.segments_in(box)) {
+    detail::input_counters().bytes_used +=
+        segment.box.intersect(box).cells() * segment.array->encoding().cell_bytes();
+  }
   ChunkPlanner planner(worker_, memo_, variable, box);
   for (const ChunkPart& part : planner.released_parts()) release(planner, part);
 }

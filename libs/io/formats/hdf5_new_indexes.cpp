@@ -146,7 +146,7 @@ class Search {
   }
 
   // Inner nodes hold records too: child i has those that come before record i.
-  ChunkLocation in_btree(const Coords& position) {
+  ChunkLocation in_btree(const std::vector<std::int64_t>& position) {
     Hdf5Fields header = block("BTHD", index_.address, signature_bytes + 12 + 2 * address_bytes);
     const Number node_bytes = header.number(4);
     const Number record_bytes = header.number(2);
@@ -167,6 +167,7 @@ class Search {
       pointer_bytes.push_back(address_bytes + count_bytes + bytes_to_hold(most));
     }
 
+    std::vector<std::int64_t> key(position.size());
     for (; address != hdf5_no_address; --depth) {
       Hdf5Fields node =
           block(depth > 0 ? "BTIN" : "BTLF", address,
@@ -174,8 +175,7 @@ class Search {
       Number before = 0;
       for (Number i = 0; i < count; ++i) {
         const Hdf5Fields entry(*file_, node.take(entry_bytes_));
-        Coords key = position;
-        for (int axis = 0; axis < key.size(); ++axis) key[axis] = std::int64_t(node.number(8));
+        for (std::int64_t& along : key) along = std::int64_t(node.number(8));
         if (key == position) return entry_in(entry, 0, 0);
         before += std::ranges::lexicographical_compare(key, position) ? 1 : 0;
       }
@@ -256,7 +256,9 @@ ChunkLocation locate_hdf5_chunk(std::shared_ptr<const InputFile> file, const Hdf
     case extensible_array:
       return search.in_extensible_array(number);
     default:
-      return search.in_btree(position);
+      std::vector<std::int64_t> key(position.begin(), position.end());
+      for (const int axis : index.surplus_axes) key.insert(key.begin() + axis, 0);
+      return search.in_btree(key);
   }
 }
 

@@ -7,6 +7,7 @@
 #include <bit>
 #include <blockwork/io/description.hpp>
 #include <map>
+#include <numeric>
 
 #include "base/arithmetic.hpp"
 #include "io/coordinates.hpp"
@@ -201,9 +202,15 @@ class Hdf5Dataset {
     std::vector<hsize_t> sizes(storage.shape.size() + surplus.size());
     const auto rank = static_cast<int>(sizes.size());
     if (H5Pget_chunk(properties_, rank, sizes.data()) != rank) check(-1);
-    if (std::ranges::any_of(surplus, [&](int axis) { return sizes[axis] != 1; })) {
-      storage.unreadable = surplus_axis_in_chunks;
-      return;
+    const std::vector<hsize_t> all_sizes = sizes;
+    for (const int axis : surplus) {
+      if (sizes[axis] == 1) continue;
+      // HDF5 allows no chunk of 4 GiB, so these fit.
+      const hsize_t slabs =
+          std::reduce(sizes.begin(), sizes.begin() + axis, hsize_t{1}, std::multiplies());
+      storage.codecs.push_back(
+          {Codec::Kind::padding,
+           {static_cast<std::uint32_t>(slabs), static_cast<std::uint32_t>(sizes[axis])}});
     }
     sizes = without_axes(sizes, surplus);
     for (int axis = 0; axis < storage.shape.size(); ++axis) {
@@ -223,11 +230,12 @@ class Hdf5Dataset {
       tree->max_children = 2 * std::int64_t{file_.min_btree_children};
       tree->surplus_axes = surplus;
       if (tree->root != hdf5_no_address) storage.chunks = *tree;
+    } else if (auto* newer = std::get_if<Hdf5NewIndex>(&index)) {
+      newer->strides = Coords(without_axes(strides_of_numbers(all_sizes), surplus));
+      newer->surplus_axes = surplus;
+      storage.chunks = *newer;
     } else if (!surplus.empty()) {
       refuse_index(storage);
-    } else if (auto* newer = std::get_if<Hdf5NewIndex>(&index)) {
-      newer->strides = strides_of_numbers(storage.chunk_shape);
-      storage.chunks = *newer;
     } else {
       list_chunks(storage);
     }
@@ -246,16 +254,16 @@ class Hdf5Dataset {
 
   // An array of chunks numbers them in C order, as if the dataset had its largest shape, and with
   // an unlimited axis moved to the front.
-  Coords strides_of_numbers(const Coords& chunk_shape) const {
+  std::vector<std::int64_t> strides_of_numbers(const std::vector<hsize_t>& chunk_shape) const {
     const auto limits = max_shape();
-    Coords strides = chunk_shape;
+    std::vector<std::int64_t> strides(chunk_shape.size());
     std::uint64_t stride = 1;
-    for (int axis = strides.size() - 1; axis >= 0; --axis) {
+    for (std::size_t axis = strides.size(); axis-- > 0;) {
       strides[axis] = static_cast<std::int64_t>(stride);
       if (limits[axis] == H5S_UNLIMITED) continue;
       stride *= (limits[axis] + chunk_shape[axis] - 1) / chunk_shape[axis];
     }
-    for (int axis = 0; axis < strides.size(); ++axis) {
+    for (std::size_t axis = 0; axis < strides.size(); ++axis) {
       if (limits[axis] == H5S_UNLIMITED) strides[axis] = static_cast<std::int64_t>(stride);
     }
     return strides;

@@ -185,12 +185,17 @@ Codec byte_codec(std::string name, const Json& settings) {
   return {found->second};
 }
 
-// As NumPy names it. It is `other` unless it has this processor's byte order.
-DataType native_type(const Json& name) {
-  const std::string text = name.is_string() ? name.get<std::string>() : "";
-  const bool has_order = text.starts_with(is_big_endian ? '>' : '<') || text.starts_with('|');
-  return data_type(text.substr(has_order ? 1 : 0));
-}
+// A type as NumPy names it.
+struct NumberType {
+  DataType type;
+  bool swapped;
+
+  static NumberType of(const Json& name) {
+    const std::string text = name.is_string() ? name.get<std::string>() : "";
+    const bool has_order = text.find_first_of("<>|") == 0;
+    return {data_type(text.substr(has_order ? 1 : 0)), text.starts_with(is_big_endian ? '<' : '>')};
+  }
+};
 
 // Adds a filter of numcodecs from numbers to numbers, or returns false. Rounding is not undone.
 bool add_number_filter(Storage& storage, std::string name, const Json& settings) {
@@ -199,22 +204,27 @@ bool add_number_filter(Storage& storage, std::string name, const Json& settings)
   const Json& other = member(settings, name == "astype" ? "encode_dtype" : "astype");
   const bool keeps_type = other.is_null() || other == own;
   if (name == "bitround" || (name == "quantize" && keeps_type)) return true;
-  const DataType type = native_type(own);
-  const DataType stored = keeps_type ? type : native_type(other);
-  const bool is_widened =
-      type <= DataType::float64 && is_number(stored) && bytes_of(stored) <= bytes_of(type);
-  const bool is_transposed =
-      !storage.codecs.empty() && storage.codecs[0].kind == Codec::Kind::transpose;
-  if (name == "delta" && keeps_type && is_number(type) && !is_transposed) {
-    storage.codecs.push_back(delta_filter(type));
-  } else if (name == "fixedscaleoffset" && is_widened && stored != DataType::float32) {
-    storage.codecs.push_back(scaling_filter(type, stored, settings.at("scale").get<double>(),
-                                            settings.at("offset").get<double>()));
-  } else if ((name == "quantize" || name == "astype") && is_widened) {
-    storage.codecs.push_back(scaling_filter(type, stored, 1, -0.0));  // which changes no sign of 0
+  const auto [type, is_swapped] = NumberType::of(own);
+  const auto [stored, is_stored_swapped] = NumberType::of(keeps_type ? own : other);
+  if (!is_number(type) || !is_number(stored)) return false;
+  const bool is_real = type <= DataType::float64;
+  const Codec cast = scaling_filter(type, stored, 1, -0.0);  // which changes no sign of 0
+  std::vector<Codec> steps;
+  if (name == "delta" && is_real == (stored <= DataType::float64) &&
+      bytes_of(stored) <= bytes_of(type)) {
+    steps = {delta_filter(type)};
+    if (stored != type) steps.push_back(cast);
+  } else if (name == "fixedscaleoffset" && is_real && stored != DataType::float32) {
+    steps = {scaling_filter(type, stored, settings.at("scale").get<double>(),
+                            settings.at("offset").get<double>())};
+  } else if ((name == "quantize" || name == "astype") && (is_real || stored > DataType::float64)) {
+    steps = {cast};
   } else {
     return false;
   }
+  if (is_swapped) steps.insert(steps.begin(), byte_swap_filter(type));
+  if (is_stored_swapped) steps.push_back(byte_swap_filter(stored));
+  storage.codecs.insert(storage.codecs.end(), steps.begin(), steps.end());
   return true;
 }
 
