@@ -276,6 +276,15 @@ Array<double> CurvilinearGrid::areas(const Box& box) const {
       box, [&](std::int64_t at, const double* areas, const Position*, std::int64_t count) {
         std::copy_n(areas, count, &result.values()[at]);
       });
+  const std::optional<Fold> north = fold();
+  if (!north) return result;
+  const grids::Planes cells(box);
+  for (std::int64_t at = 0, count = box.cells(); at < count; at += cells.columns) {
+    const std::int64_t row = cells.first_row + at / cells.columns % cells.rows;
+    for (std::int64_t i = 0; row >= north->last_row() && i < cells.columns; ++i) {
+      if (north->repeats(row, cells.first_column + i)) result.values()[at + i] = NAN;
+    }
+  }
   return result;
 }
 

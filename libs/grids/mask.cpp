@@ -155,12 +155,18 @@ void check_mask_is_constant(const Dataset& dataset, const FileVariable& mask,
 // A mask of the right shape may yet say that it lies elsewhere.
 void check_mask(const FileVariable& mask, const FileVariable& u, const CoordinatePair& cells,
                 const Dataset& dataset, const ModelOptions& options) {
-  if (!options.x) check_mask_region(cells, mask, dataset);
-  if (u.has_depth() && mask.has_depth() &&
-      u.info->dimensions.end()[-3] == mask.info->dimensions.end()[-3] &&
-      mask.info->shape.end()[-3] > 1) {
-    check_same_levels(u, mask);
-  }
+  // --x and --y overrule the coordinates of u, with which those of the mask must still agree.
+  check_mask_region(options.x ? comparable_coordinates(cells, u, dataset).value_or(cells) : cells,
+                    mask, dataset);
+  if (!u.has_depth() || !mask.has_depth() || mask.info->shape.end()[-3] <= 1) return;
+  if (u.dimension(-3) == mask.dimension(-3)) return check_same_levels(u, mask);
+  const std::optional<std::int64_t> ours = surface_level(u, dataset.files());
+  const std::optional<std::int64_t> theirs = surface_level(mask, dataset.files());
+  if (!ours || !theirs || (ours == 0) == (theirs == 0) || options.ssh) return;
+  mask.refuse(
+      fmt::format("the levels of the mask '{}' run the other way than those of '{}'; reverse them "
+                  "(ncpdq -a -{})",
+                  mask.name(), u.name(), mask.dimension(-3)));
 }
 
 }  // namespace
@@ -174,6 +180,7 @@ Variable find_mask(const Dataset& dataset, const Fields& fields, const Coordinat
   Variable values = values_of(mask, u, std::ssize(model.axes.depth.values), v.columns(),
                               options.ssh.has_value(), dataset);
   check_mask(mask, u, cells, dataset, options);
+  for (const FileVariable& field : {u, v}) check_same_directions(field, mask);
   check_mask_is_constant(dataset, mask, values, fields);
   check_bytes_are_clear(mask, values);
   check_has_sea(mask, values, model.fields[0]);

@@ -36,6 +36,7 @@ struct Finder {
     }
     if (stagger != Stagger::none && (name == u.name() || name == v.name())) refuse_cells(parts[0]);
     check_lies_on_cells(cells, parts[0], dataset);
+    for (const FileVariable& field : {u, v}) check_same_directions(field, parts[0]);
     // Unless the cells have coordinates, those of u's faces stand for them.
     const Stagger of_coordinates = named || cells.is_1d() ? Stagger::none : stagger;
     if (!options.measure_by_index && !is_at_centres(parts[0], of_coordinates)) {

@@ -8,6 +8,7 @@
 #include "grids/file_axes.hpp"
 #include "grids/lost_in_xarray.hpp"
 #include "grids/measured.hpp"
+#include "grids/stagger.hpp"
 
 namespace bw::grids {
 namespace {
@@ -120,6 +121,7 @@ void set_fields(const Dataset& dataset, std::span<const FileVariable> us,
     check_same_counts(us[0], vs[0], u.values().shape(), v.values().shape());
     check_units_are_stated(us[0], vs[0], options);
     check_same_levels(us[0], vs[0]);
+    check_same_directions(us[0], vs[0]);
     u.check_same_dates(v);
     add_field(vs, v, model.components == Orientation::falling_rows, options, model);
     model.warnings = v.warnings();

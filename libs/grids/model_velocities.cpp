@@ -120,6 +120,29 @@ void check_no_fill(const ModelField& field, const Array<float>& component) {
                   field.name));
 }
 
+// A point that repeats a cell across the north fold has that cell's east and north.
+void take_twins(const ModelGrid& model, Array<float>& u, Array<float>& v) {
+  const std::optional<Fold> fold = model.axes.fold();
+  if (!fold) return;
+  const Box all = u.box();
+  const auto with_plane = [&](const Box& plane) {
+    return Box{{all.lower[time_axis], all.lower[depth_axis], plane.lower[0], plane.lower[1]},
+               {all.upper[time_axis], all.upper[depth_axis], plane.upper[0], plane.upper[1]}};
+  };
+  for (const Fold::Part& part : fold->repeats_in(
+           {{all.lower[y_axis], all.lower[x_axis]}, {all.upper[y_axis], all.upper[x_axis]}})) {
+    const std::array twins = model.velocities(with_plane(part.cells));
+    for_each_row(with_plane(part.points), [&](std::int64_t t, std::int64_t k, std::int64_t j) {
+      const std::int64_t row = part.cells.upper[0] - 1 - (j - part.points.lower[0]);
+      std::int64_t column = part.cells.upper[1] - 1;
+      for (std::int64_t i = part.points.lower[1]; i < part.points.upper[1]; ++i, --column) {
+        u(t, k, j, i) = twins[0](t, k, row, column);
+        v(t, k, j, i) = twins[1](t, k, row, column);
+      }
+    });
+  }
+}
+
 }  // namespace
 
 Variable::CellFilter ModelGrid::sea_filter(std::size_t field, const Box& box) const {
@@ -164,6 +187,7 @@ std::array<Array<float>, 2> ModelGrid::velocities(const Box& cells) const {
   }
   check_no_fill(fields[0], u);
   check_no_fill(fields[1], v);
+  take_twins(*this, u, v);
   return {std::move(u), std::move(v)};
 }
 

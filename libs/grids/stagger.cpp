@@ -259,10 +259,30 @@ void check_same_axes(const CoordinatePair& cells, const FileVariable& field) {
   }
 }
 
+void check_same_directions(const FileVariable& field, const FileVariable& other) {
+  const auto first_step = [](const FileVariable& variable, int axis) {
+    const std::optional<FileVariable> along = variable.coordinate(axis);
+    if (!along || !is_number(along->info->type) || along->columns() < 2) return 0.0;
+    const Array<double> two = along->values().sample<double>({{0}, {2}});
+    const double step = two.values()[1] - two.values()[0];
+    return along->in_degrees() ? std::remainder(step, 360) : step;
+  };
+  for (const int axis : {-2, -1}) {
+    if (field.file == other.file || field.dimension(axis) != other.dimension(axis) ||
+        !(first_step(field, axis) * first_step(other, axis) < 0)) {
+      continue;
+    }
+    other.refuse(
+        fmt::format("the axis '{0}' of '{1}' runs the other way than that of '{2}' in {3}; reverse "
+                    "it (ncpdq -a -{0})",
+                    other.dimension(axis), other.name(), field.name(), field.file->path()));
+  }
+}
+
 void check_mask_region(const CoordinatePair& cells, const FileVariable& mask,
                        const Dataset& dataset) {
   const std::optional<CoordinatePair> own = comparable_coordinates(cells, mask, dataset);
-  if (!own || own->x.file == cells.x.file ||
+  if (!own || (own->x.file == cells.x.file && !cells.is_1d()) ||
       cells_apart(cells.points(), own->points()) <= max_stagger) {
     return;
   }

@@ -57,4 +57,8 @@ std::vector<Box> all_rows(const Coordinates2D& points);
 // As --stagger spells it.
 const char* name_of(Stagger stagger);
 
+// Throws BadInput if a horizontal axis that both variables have runs opposite ways in their files.
+// Its coordinate needs no units for that.
+void check_same_directions(const FileVariable& field, const FileVariable& other);
+
 }  // namespace bw::grids

@@ -144,11 +144,13 @@ def test_a_value_outside_the_valid_range_is_land(jobs, how, attributes, outlier,
         with netCDF4.Dataset(path, "a") as file:
             file["v"].set_auto_maskandscale(False)
             file["v"][1, 1, -1, -1] = file["v"][1, 0, 14:17, 19:22] = value
-        assert "warning" not in blockwork(f"{command} {more}", cwd=jobs.folder).stderr
+        assert "warning" not in blockwork(f"{command} {more}", cwd=jobs.folder, check=True).stderr
         return (jobs.folder / "c.csv").read_text()
 
     land = how.get("fill", attributes.get("missing_value"))
-    assert catalog(outlier, "--ignore-valid-range") != catalog(land) == catalog(outlier)
+    assert catalog(outlier, "--ignore-valid-range") != catalog(land) == catalog(outlier, "--apply-valid-range")
+    refused = blockwork(command.replace("c.csv", "refused.csv"), cwd=jobs.folder)
+    assert refused.returncode == 2 and "outside its valid range" in refused.stderr
     check(jobs.folder / "c.csv", path, options.partition(" ")[2].partition(" ")[2])
 
 

@@ -168,6 +168,8 @@ class StoredOcean:
         if self.container not in DATASETS:  # xarray heeds none of these
             marks += ["valid_range", "unpacked valid_range"] + ["default fill"] * self.container.startswith("NETCDF")
         mark = self._choose("land marked by", *marks)
+        if "valid_range" in mark:
+            self.remedies["apply_valid_range"] = {"apply_valid_range": True}
         for name in self.names:
             values, attrs, most = data[name].values, dict(data[name].attrs), 1.01 * float(abs(data[name]).max())
             dtype, land, bound = (np.int16, -32768, 30000) if is_packed else (np.float32, -9e9, most)

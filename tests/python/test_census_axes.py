@@ -121,11 +121,13 @@ def test_an_axis_that_nothing_marks_needs_an_option(census):
         assert census(runs, leading="time")[["snapshot", "bottom"]].values.tolist() == [[0, 1], [1, 1], [2, 1]]
 
 
-def test_an_unlimited_axis_before_the_levels_is_time(tmp_path):
+def test_an_unlimited_axis_is_time_only_if_the_user_says_so(tmp_path):
     sea().expand_dims(record=3, depth=2).to_netcdf(path := tmp_path / "sea.nc", unlimited_dims=["record"])
     with xr.open_dataset(path) as opened:
         for source in path, opened, opened * 2, opened.isel(depth=0):
-            assert bw.census(source, processes=1, threshold=-2e-11).snapshot.tolist() == [0, 1, 2]
+            with pytest.raises(bw.BadInput, match='leading="time"'):
+                bw.census(source, processes=1)
+            assert bw.census(source, processes=1, threshold=-2e-11, leading="time").snapshot.tolist() == [0, 1, 2]
 
 
 def test_so_are_the_months_of_a_climatology(census):

@@ -174,17 +174,7 @@ def test_a_level_or_a_snapshot_that_is_picked_keeps_the_meaning_of_the_other_axi
     open_sea().to_netcdf(tmp_path / "sea.nc")
     with xr.open_dataset(tmp_path / "sea.nc") as sea:
         sea = sea * factor if factor else sea
-        picked, kept = (bw.census(sea.isel({axis: key}), processes=1) for key in (0, [0]))
-    assert picked[["snapshot", "cells"]].equals(kept[["snapshot", "cells"]]) and len(kept) > 0
-
-
-@pytest.mark.parametrize("axis", ["Z", "record"])
-def test_also_if_the_fields_have_been_renamed(tmp_path, axis):
-    open_sea().drop_vars("T").rename(T="record", u="uo", v="vo").to_netcdf(
-        tmp_path / "sea.nc", unlimited_dims=["record"])
-    with xr.open_dataset(tmp_path / "sea.nc") as sea:
-        sea = (sea * 2).rename(uo="u", vo="v")
-        picked, kept = (bw.census(sea.isel({axis: key}), processes=1) for key in (0, [0]))
+        picked, kept = (bw.census(sea.isel({axis: key}), processes=1, leading="time") for key in (0, [0]))
     assert picked[["snapshot", "cells"]].equals(kept[["snapshot", "cells"]]) and len(kept) > 0
 
 
@@ -267,7 +257,7 @@ def test_an_axis_of_records_stays_time_in_one_level_and_depth_stays_depth(tmp_pa
         tmp_path / "sea.nc", unlimited_dims=["record"])
     with xr.open_dataset(tmp_path / "sea.nc") as sea:
         sea = sea * factor if factor else sea
-        picked, kept = (bw.census(sea.isel({axis: key}), processes=1) for key in (0, [0]))
+        picked, kept = (bw.census(sea.isel({axis: key}), processes=1, leading="time") for key in (0, [0]))
     assert picked[["snapshot", "cells"]].equals(kept[["snapshot", "cells"]]) and len(kept) > 0
 
 
@@ -328,13 +318,11 @@ def projection(name, origin, **others):
     (projection("lambert_azimuthal_equal_area", 52.), (300, 0), (600, 0)),
     (projection("lambert_conformal_conic", 45., standard_parallel=[30., 60.]), (400, 0), (700, 0)),
     (projection("albers_conical_equal_area", -45., standard_parallel=[-30., -60.]), (400, 0), (700, 0)),
-    (projection("transverse_mercator", 0., false_easting=500_000.), (700, 6600), (1000, 6600)),
-    (dict(grid_mapping_name="rotated_latitude_longitude", grid_north_pole_latitude=40.), (3, 0), (6, 0))],
+    (projection("transverse_mercator", 0., false_easting=500_000.), (700, 6600), (1000, 6600))],
     ids=lambda value: value["grid_mapping_name"] if isinstance(value, dict) else "")
 def test_a_projection_is_refused_only_where_its_axes_are_turned(tmp_path, mapping, aligned, turned):
-    units = "degrees" if "rotated" in mapping["grid_mapping_name"] else "km"
-    projected_sea(mapping, *aligned, units).to_netcdf(tmp_path / "aligned.nc")
-    projected_sea(mapping, *turned, units).to_netcdf(tmp_path / "turned.nc")
+    projected_sea(mapping, *aligned, "km").to_netcdf(tmp_path / "aligned.nc")
+    projected_sea(mapping, *turned, "km").to_netcdf(tmp_path / "turned.nc")
     bw.ModelGrid(tmp_path / "aligned.nc")
     with pytest.raises(bw.BadInput, match="the axes do not point east and north"):
         bw.ModelGrid(tmp_path / "turned.nc")

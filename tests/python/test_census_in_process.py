@@ -149,8 +149,9 @@ def test_and_with_a_part_of_it_but_with_no_other_grid():
     sea, part = ocean(), dict(day=[2], lat=slice(30, 5, -1), lon=np.r_[60:72, 0:9])
     labels = check_labels(sea, sea.sst)
     xr.testing.assert_identical(bw.open_labels("labels.zarr", sea.sst.isel(part)), labels.isel(part))
+    xr.testing.assert_identical(bw.open_labels("labels.zarr", sea.sst.isel(level=1)), labels.isel(level=1))
     for other in (sea.assign_coords(lat=sea.lat + 0.5), sea.assign_coords(day=sea.day + np.timedelta64(1, "D")),
-                  sea.isel(level=0)):
+                  sea.isel(level=0, drop=True)):
         with pytest.raises(bw.BadInput, match="on the cells of the census's input"):
             bw.open_labels("labels.zarr", other.sst)
 

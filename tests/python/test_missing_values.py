@@ -72,8 +72,13 @@ def test_packed_bytes_have_a_default_fill_if_they_were_filled(fill, value, tmp_p
 def test_a_value_outside_the_valid_range_is_missing(cells, dtype, attrs, values, tmp_path):
     how = dict(endian="big") if dtype[0] == ">" else {}
     for path in netcdf(tmp_path / "f.nc", cells, dtype, attrs, **how), zarr(tmp_path / "f.zarr", cells, dtype, attrs):
-        found = bw.open(path, "f").values
+        found = bw.open(path, "f", apply_valid_range=True).values
         np.testing.assert_array_equal(found, np.array(values, found.dtype))
+        if np.isnan(found).any():
+            with pytest.raises(bw.BadInput, match="outside its valid range"):
+                bw.open(path, "f").values
+        else:
+            np.testing.assert_array_equal(bw.open(path, "f"), found)
 
 
 @pytest.mark.parametrize("name, cells, attrs, values", [
@@ -83,12 +88,13 @@ def test_a_value_outside_the_valid_range_is_missing(cells, dtype, attrs, values,
     ("lon", [-999, 10, 350], dict(valid_range=[-180.0, 180.0], units="degrees_east"), [NAN, 10, 350]),
 ])
 def test_a_range_that_was_left_over_hides_nothing(name, cells, attrs, values, tmp_path):
-    np.testing.assert_array_equal(bw.open(netcdf(tmp_path / "f.nc", cells, "f4", attrs, name), name).values, values)
+    path = netcdf(tmp_path / "f.nc", cells, "f4", attrs, name)
+    np.testing.assert_array_equal(bw.open(path, name, apply_valid_range=np.isnan(values).any()).values, values)
 
 
 def test_a_call_heeds_the_range_unless_xarray_has_opened_the_file(tmp_path):
     path = netcdf(tmp_path / "f.nc", [2, -10], "f4", dict(valid_range=np.float32([0, 40])))
-    fields = bw.open(path, "f"), xr.open_dataset(path).f, xr.open_dataset(path, chunks={}).f
+    fields = bw.open(path, "f", apply_valid_range=True), xr.open_dataset(path).f, xr.open_dataset(path, chunks={}).f
     assert [bw.reduce(field, "mean", "x", processes=1).item() for field in fields] == [2, -4, -4]
 
 
@@ -101,9 +107,9 @@ def test_the_census_of_a_dataset_keeps_xarrays_values(tmp_path):
     data.assign(u=data.u.where(data.u <= data.u.valid_max).drop_attrs(deep=False).assign_attrs(data.u.attrs)
                 ).to_netcdf(tmp_path / "masked.nc")
 
-    def areas(source):
-        return bw.census(source, processes=1).area.tolist()
+    def areas(source, **options):
+        return bw.census(source, processes=1, **options).area.tolist()
 
     whole = areas(tmp_path / "plain.nc")
-    assert areas(tmp_path / "range.nc") == areas(tmp_path / "masked.nc") != whole
+    assert areas(tmp_path / "range.nc", apply_valid_range=True) == areas(tmp_path / "masked.nc") != whole
     assert areas(xr.open_dataset(tmp_path / "range.nc")) == areas(data) == whole

@@ -73,7 +73,8 @@ def test_the_census_finds_the_vortices(seed, tmp_path, monkeypatch):
         assert row.track == tracks.setdefault((eddy.vortex, ocean.days[eddy.snapshot] > 30), row.id)
     if stored.container.startswith("NETCDF"):  # the reference is held to the census here, and is not the oracle
         monkeypatch.setattr(sys, "argv", ["census_grids.py", *map(str, source), f"--check={tmp_path}/catalog.csv",
-                                          *(f"--{name}={value}" for name, value in options.items())])
+                                          *(f"--{name.replace('_', '-')}={value}".removesuffix("=True")
+                                            for name, value in options.items())])
         census_grids.main()
 
 

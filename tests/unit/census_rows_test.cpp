@@ -57,9 +57,10 @@ class CensusRows : public testing::TestWithParam<InstructionSet> {
       const std::int64_t first = random_() % lanes;
       std::vector<float> wanted(count + 2 * lanes, 7);
       std::vector<float> got = wanted;
-      encoding.unpack(&stored[1], count, &wanted[first]);
+      const bool is_doubtful = encoding.unpack(&stored[1], count, &wanted[first]);
       ValueRange range;
-      RowUnpacker(encoding, trial % 2 == 0 ? &range : nullptr)({&stored[1]}, count, &got[first]);
+      const RowUnpacker unpack(encoding, trial % 2 == 0 ? &range : nullptr);
+      ASSERT_EQ(unpack({&stored[1]}, count, &got[first]), is_doubtful) << trial;
       ASSERT_TRUE(std::ranges::equal(got, wanted, same_bits)) << trial;
       for (int side = 0; trial % 2 == 0 && side < 2; ++side) {
         float height = -INFINITY;

@@ -92,7 +92,7 @@ class CurvilinearGrid {
   // the outermost rows and columns of the field's box, so give it a ghost layer.
   std::array<Array<float>, 2> gradient(const Array<float>& field) const;
 
-  // Of each cell, in square metres.
+  // Of each cell, in square metres. A point that only repeats a cell across the fold has NaN.
   Array<double> areas(const Box& box) const;
 
   // The x and y of each cell in the input's units, with longitudes from -180 to 180.

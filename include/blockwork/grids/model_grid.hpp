@@ -176,9 +176,10 @@ struct ModelGrid {
 
   // The eastward and northward velocities (on a plane, along x and y) of a box of the four axes,
   // with the bits that the census starts from. Both are NaN on land. The box may reach outside the
-  // grid, as ghost bounds do: columns then wrap if the grid is periodic, and all else outside is
-  // NaN. Throws std::invalid_argument if the model has heights, and passes on what reading throws.
-  // Throws BadInput for a fill value that xarray has written as a number.
+  // grid, as ghost bounds do: columns then wrap if the grid is periodic, a point that repeats a
+  // cell across the north fold has that cell's values, and all else outside is NaN. Throws
+  // std::invalid_argument if the model has heights, and passes on what reading throws. Throws
+  // BadInput for a fill value that xarray has written as a number.
   std::array<Array<float>, 2> velocities(const Box& cells) const;
 
   bool is_along_grid() const { return components != Orientation::east; }

@@ -263,7 +263,7 @@ def _unmasked_land(dataset: Any, field: Any) -> Iterator[tuple[str, Any, float]]
         for name in (name for name in names if file.variables[name].ndim >= 2):
             plane = file[name][first := (0,) * (file[name].ndim - 2)]
             with contextlib.suppress(BadInput):  # the engine cannot read it
-                stored = _datasets.open(path, name, ignore_valid_range=True)
+                stored = _datasets.open(path, name, apply_valid_range=True)
                 is_land = np.isnan(stored[first].values) & np.isfinite(plane.values)
                 if is_land.any():
                     yield path, plane.copy(data=is_land), plane.values[is_land][0]

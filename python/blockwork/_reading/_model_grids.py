@@ -163,7 +163,10 @@ class CurvilinearGrid:
         return _unfold(self._grid.gradient(values, tuple(lower[-2:])), leading)
 
     def areas(self, bounds: Sequence[slice] | None = None) -> NDArray[np.float64]:
-        """In square metres, of the whole grid or of the rows and columns of `block.bounds`."""
+        """In square metres, of the whole grid or of the rows and columns of `block.bounds`.
+
+        A point that only repeats a cell across the north fold has NaN, so that no cell counts twice.
+        """
         return self._grid.areas(*self._rectangle(bounds))[0]
 
     def coordinates(self, bounds: Sequence[slice] | None = None) -> Pair:
@@ -263,7 +266,7 @@ class ModelGrid:
         Args:
             bounds: a slice along each of time, depth, y and x, such as `block.bounds`; by default all.
             ghost: how many more rows and columns to give on each side. Columns wrap if the grid is
-                periodic, and all else outside it is NaN.
+                periodic, rows go on across a north fold, and all else outside it is NaN.
 
         Returns:
             Two 4-D arrays of float32, with the bits that the census starts from. Both are NaN on land.
