@@ -11,9 +11,10 @@ from .._writing._dataset_output import Box, Lengths
 from . import _depth_check
 from ._combining import Combination
 from ._dataset_call import is_real, slices_in
+from ._labelwise import without_absent
 from ._operands import LONE, Cutout
 from ._result_layout import ResultLayout
-from ._returned_block import Returned
+from ._returned_block import Returned, has_empty_bins
 from ._trial import BlockFunction, Trial
 
 _MAX_ROUNDING = 1e-5  # of the largest value. A mean of means in kelvin may be wrong by no more than 1e-4.
@@ -32,11 +33,6 @@ def _differ(ours: Returned, theirs: Returned, names: Sequence[Hashable], scales:
                 *(one.variables[name].values for one in (ours, *scales)))):
             return True
     return False
-
-
-def _filler_for(cells: np.ndarray, gaps: np.ndarray) -> np.inexact:
-    """One of the values; or, if there are only gaps, one that no bin with finite edges is likely to hold."""
-    return np.sqrt(np.finfo(cells.dtype).max) if gaps.all() else cells.flat[gaps.argmin()]
 
 
 class BlockChecks:
@@ -95,9 +91,11 @@ class BlockChecks:
                 for dim in long if self._combination.how == "sum" else ():
                     if self._may_count_twice(result, dim):
                         self._check_combine(self._held, box, dim, result)
-            if self._combined:
-                self._check_empty_bins(result, box)
             return result
+        except ValueError as error:
+            if not has_empty_bins(error):
+                raise
+            return self._nothing_for_land(error)
         finally:
             self._held = Cutout({}, {})
 
@@ -107,21 +105,16 @@ class BlockChecks:
         return any(name in data and name != LONE and dim not in one.dims + data[name].dims
                    for (_, name), one in self._operands.sources.items())
 
-    def _check_empty_bins(self, result: Returned, box: Box) -> None:
-        """An empty bin stays NaN if the block's gaps are filled with values that it has. A spoilt one does not."""
-        if not (names := [name for name in self._combination.binned if result.variables[name].isnull().any()]):
-            return
-        arrays = self._held.arrays
-        gaps = {key: gap for key, one in arrays.items() if one.dtype.kind in "fc" and (gap := np.isnan(one)).any()}
-        if not gaps:
-            return
-        filled = {key: np.where(gap, _filler_for(arrays[key], gap), arrays[key]) for key, gap in gaps.items()}
-        with warnings.catch_warnings(action="ignore"):
-            other = self._function(Cutout(self._held.box, arrays | filled), box).variables
-        for name in names:
-            own = result.variables[name]
-            if own.sizes != other[name].sizes or (own.isnull() & other[name].notnull()).any():
-                raise self._combination.ambiguous_nan(name)
+    def _nothing_for_land(self, error: Exception) -> Returned:
+        """xarray cannot put land into bins. If those are all that the function gives, such a block adds nothing."""
+        layout, spanning = self._layout, [self._held.arrays[key] for key in self._spanning]
+        bins = [name for name in layout.constant if layout.trial.variables[name].dims == (name,)]
+        if (layout.joined or any(map(layout.is_written_by_blocks, layout.passed)) or not self._combined
+                or not any(all(name in one.dims for one in layout.trial.data().values()) for name in bins)
+                or not all(one.dtype.kind == "f" and np.isnan(one).all() for one in spanning)):
+            raise BadInput(f"the function of apply fails on one of the blocks: {error}. Let it fill the gaps of what "
+                           "it groups by, and add bins that reach to -np.inf and np.inf; or use bw.histogram") from error
+        return Returned({}, set(), {})
 
     def _cutout_with(self, wide: Box) -> Cutout:
         is_held = all(along.start >= self._held.box[dim].start and along.stop <= self._held.box[dim].stop
@@ -212,7 +205,7 @@ class BlockChecks:
             names = list(own[0].data())
             merged = combination.merge(dim, *(one.copy() for one in own))
             assert merged is not None
-            ours, theirs = combination.aligned([self._layout.part(lacking, whole), merged])
+            ours, theirs = combination.aligned([self._layout.part(lacking, whole), without_absent(merged)])
             if _differ(ours, theirs, names, own):
                 return not _differ(whole, self._evaluate(cutout, box), names)  # not if it is random
         return False

@@ -12,9 +12,10 @@ import numpy as np
 from .._errors import BadInput
 from .._writing._dataset_output import Box
 from ._dataset_call import slices_in
+from ._labelwise import merged_by_label, without_absent
 from ._operands import LONE, Cutout, Operands
 from ._result_layout import ResultLayout
-from ._returned_block import Returned, called
+from ._returned_block import NOTHING_IN_BINS, Returned, called
 
 _BOTH_INFINITIES = ("a sum has both infinities among its terms, and `combine` would take their NaN for a gap: "
                     "mask them with .where(np.isfinite), or give combine=operator.add")
@@ -55,17 +56,11 @@ class Combination:
         self._layout, self._operands = layout, operands
         self.how = how.removeprefix("nan") if isinstance(how, str) else how
         self._doubts_nan = isinstance(how, str) and how == self.how
-        variables = layout.trial.variables
-        bins = {name for name, one in variables.items()
-                if one.dims == (name,) and one.to_index().inferred_type == "interval"} if self._doubts_nan else set()
-        # xarray fills an empty bin with NaN. So in these it is skipped, and each block shows that no gap has made it.
-        self.binned = [name for names in layout.merged.values() for name in names
-                       if self.is_combined(name) and bins.intersection(variables[name].dims)]
 
     def ambiguous_nan(self, name: Hashable) -> BadInput:
-        return BadInput(f"{called(name)} has a NaN in one block, which may mean that the block has no values there, or "
-                        f'that a gap has spoilt them. To skip it, give combine="nan{self.how}". To keep it, as xr.dot '
-                        f"and skipna=False do, give {_KEEPING_NAN[self.how]}")
+        return BadInput(f"{called(name)} has a NaN in one block, which may mean that the block has no values there, as "
+                        f'in an empty bin, or that a gap has spoilt them. To skip it, give combine="nan{self.how}". To '
+                        f"keep it, as xr.dot and skipna=False do, give {_KEEPING_NAN[self.how]}")
 
     def weighted(self, returned: Returned, cutout: Cutout, box: Box) -> Returned:
         """Notes what a block's result counts for in a mean. Raises BadInput if a NaN in it may not mean absent."""
@@ -100,6 +95,10 @@ class Combination:
 
     def finished(self, part: Returned) -> Returned:
         """With the types that the function gives."""
+        if not part.variables:
+            raise BadInput(f"{NOTHING_IN_BINS} in some blocks, nor in any that they are merged with: name in `whole` "
+                           "the dimensions that the result keeps")
+        part = without_absent(part)
         return dataclasses.replace(part, variables=part.variables | {
             name: part.variables[name].astype(self._layout.trial.variables[name].dtype) for name in part.weights})
 
@@ -108,8 +107,8 @@ class Combination:
 
     def merge_blocks(self, dim: Hashable, earlier: Returned | None, later: Returned | None) -> Returned | None:
         """As `merge`, but raises BadInput if the answer depends on whether a NaN is skipped, and no word says so."""
-        if self._doubts_nan and earlier and later:
-            names = [name for name in earlier.variables if self.is_combined(name) and name not in self.binned]
+        if self._doubts_nan and earlier and later and earlier.variables and later.variables:
+            names = [name for name in earlier.variables if self.is_combined(name)]
             gaps = [dataclasses.replace(part, variables=part.variables | {
                 name: part.variables[name].isnull() for name in names}) for part in (earlier, later)]
             if names := [name for name in names if any(part.variables[name].values.any() for part in gaps)]:
@@ -120,9 +119,11 @@ class Combination:
         return self.merge(dim, earlier, later)
 
     def merge(self, dim: Hashable, earlier: Returned | None, later: Returned | None) -> Returned | None:
-        """None stands for a block without cells."""
+        """None stands for a block without cells, and a part without variables for one that is all land."""
         if earlier is None or later is None:
             return earlier or later
+        if not earlier.variables or not later.variables:
+            return earlier if earlier.variables else later
         names = [name for name in earlier.variables if self.is_combined(name)]
         for name in earlier.variables.keys() - {*names, *self._layout.constant, *self._layout.passed}:
             if not earlier.variables[name].equals(later.variables[name]):
@@ -131,7 +132,7 @@ class Combination:
         if not names:
             return earlier
         if callable(self.how):
-            return self._merged_by_function(earlier, later)
+            return merged_by_label(self._merged_by_function, earlier, later, self._layout.growing)
         if self.how == "mean":
             return _mean(earlier, later)
         types = {name: np.result_type(earlier.variables[name].dtype, later.variables[name].dtype) for name in names}

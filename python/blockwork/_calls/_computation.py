@@ -53,9 +53,9 @@ class Computation:
             own, key=lambda name: (-dataset.variables[name].size, name in dataset.coords, str(name)))}
         self._fields = _fields_of(self._arrays)
         self._fields.reader.files.is_read_once = True
-        self._fields.reader.files.add(list(self._arrays.values()))
-        # Dask's tasks come last, since each can take its chunk from a slab that has been read for another variable.
-        self._order = sorted(self._arrays, key=lambda name: self._fields.reader.computes_whole_chunks(dataset[name]))
+        self._fields.reader.together = list(self._arrays.values())
+        self._fields.reader.files.add(self._fields.reader.together)
+        self._left_to_dask = {name for name in self._arrays if self._fields.reader.computes_whole_chunks(dataset[name])}
         self._blocks = ComputeBlocks(list(self._arrays.values() or self._fields.values()), self._fields, named, options)
 
     def run(self, output: str | os.PathLike | None) -> Any:
@@ -91,22 +91,27 @@ class Computation:
     def _evaluate(self, block: Block) -> dict[Hashable, tuple[Box, np.ndarray]]:
         """A slab of each variable at a time, so that only the results take the size of a block."""
         in_grid = self._call.box_of(block)
-        boxes = {name: box for name in self._order
+        boxes = {name: box for name in self._arrays
                  if in_grid and (box := self._blocks.box_of(self._arrays[name], in_grid))}
         cells: dict[Hashable, np.ndarray] = {}
-        for slabs in itertools.zip_longest(*map(self._blocks.slabs_of, boxes.values())):
+        for slabs in self._blocks.slabs_of(boxes):
             with sharing_reads() if len(boxes) > 1 else contextlib.nullcontext():
-                for (name, box), slab in zip(boxes.items(), slabs):
-                    if slab is None:
-                        continue
-                    part = self._fields.read(self._arrays[name], list(slab.values()))
-                    if slab == box:
+                for name, part in self._read(slabs):
+                    if (slab := slabs[name]) == (box := boxes[name]):
                         cells[name] = part
                         continue
                     if name not in cells:
                         cells[name] = np.empty(list(map(len, box.values())), part.dtype)
                     np.copyto(cells[name][slices_in(box, slab, list(box))], part, casting="safe")
         return {name: (box, cells[name]) for name, box in boxes.items()}
+
+    def _read(self, slabs: Mapping[Hashable, Box]) -> Iterator[tuple[Hashable, np.ndarray]]:
+        """Dask's tasks come last, since each can take its chunk from a slab that has been read for another variable."""
+        for is_left_to_dask in False, True:
+            boxes = {name: (self._arrays[name], list(slab.values())) for name, slab in slabs.items()
+                     if (name in self._left_to_dask) == is_left_to_dask}
+            self._fields.reader.compute_together(boxes.values())
+            yield from ((name, self._fields.read(*box)) for name, box in boxes.items())
 
     def _with(self, variables: Mapping[Hashable, Any]) -> Any:
         """The whole result, in the order of the input."""

@@ -140,13 +140,23 @@ class ComputeBlocks:
                 box[dim] = box[dim][first:None if along.stop == self.sizes[other] else first + self.lengths[dim]]
         return box if all(box.values()) and all(along.start == 0 for along in in_grid.values()) else None
 
-    def slabs_of(self, box: Box) -> Iterator[Box]:
-        """Parts of a large box, which divide none of the input's chunks."""
+    def slabs_of(self, boxes: Mapping[Hashable, Box]) -> Iterator[dict[Hashable, Box]]:
+        """Parts of the variables' boxes. All are cut alike where they can be, so that they can share Dask's tasks."""
+        pieces: dict[Hashable, list[range]] = {}
+        slabs = []
+        for box in boxes.values():
+            if (dim := next((dim for dim in pieces if dim in box), None)) is None:
+                dim, pieces[dim] = self._pieces_of(box)
+            slabs.append([{**box, dim: piece} for piece in pieces[dim]])
+        for row in itertools.zip_longest(*slabs):
+            yield {name: slab for name, slab in zip(boxes, row) if slab}
+
+    def _pieces_of(self, box: Box) -> tuple[Hashable, list[range]]:
+        """The dimension along which a large box is cut, and its pieces, which divide none of the input's chunks."""
         chunks = {dim: self.input_chunks.get(self._followed.get(dim), 1) for dim in box}
         dim = max(box, key=lambda dim: min(len(box[dim]) // chunks[dim], 64))
         across_cells = math.prod(map(len, box.values())) // len(box[dim])
         step = max(_SLAB_CELLS // across_cells // chunks[dim], 1) * chunks[dim]
         along = box[dim]
         cuts = range(along.start - along.start % chunks[dim] + step, along.stop, step)
-        for start, stop in itertools.pairwise([along.start, *cuts, along.stop]):
-            yield {**box, dim: range(start, stop)}
+        return dim, list(itertools.starmap(range, itertools.pairwise([along.start, *cuts, along.stop])))

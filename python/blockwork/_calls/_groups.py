@@ -39,6 +39,7 @@ class Groups:
     classes: Sequence[Classes] = ()
     find_codes: Callable[[], Any] | None = None  # unless all are known to have cells, or the empty ones sum to 0
     are_bins_of_histogram: bool = False
+    layers: Sequence[Hashable] = ()  # among `sizes`, but not the field's: along these, a cell is in several groups
 
     @property
     def result_sizes(self) -> dict[Hashable, int]:
@@ -193,6 +194,8 @@ def groups_of(by: Any, sizes: Mapping[Hashable, int], coords: Mapping[Hashable, 
         reason = f"its coordinates are {list(coords)}" if isinstance(error, KeyError) else error
         what = by if isinstance(by, str) else "that"
         raise BadInput(f"the field cannot be grouped by {what}: {reason}") from None
+    groups.layers = [dim for dim in groups.sizes if dim not in sizes and isinstance(by, Mapping)]
+    sizes = dict(sizes) | {dim: groups.sizes[dim] for dim in groups.layers}
     if any(sizes.get(dim) != length for dim, length in groups.sizes.items()):
         raise BadInput(f"`by` has the sizes {groups.sizes}, but the field {dict(sizes)}")
     _maps.refuse_other_cells({"the field": field, "`by`": by})

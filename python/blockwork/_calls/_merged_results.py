@@ -64,7 +64,8 @@ class MergedResults:
         def evaluate(state: _State | None, block: Block) -> _State:
             state = state or _State()
             if box := self._call.box_of(block):
-                result = self._result_of(box)
+                if not (result := self._result_of(box)).variables:
+                    return dataclasses.replace(state, merging=dict.fromkeys(self._layout.merged, result))
                 take(state, box, (), self._own_parts(box, result.variables))
                 state.merging = {lacking: self._layout.part(lacking, result) for lacking in self._layout.merged}
             return state

@@ -57,7 +57,8 @@ class Operands:
         self.frames = [self._take_apart(number, field) for number, field in enumerate(self._given)]
         # Zarr may list a store's arrays in another order on each machine.
         self.sources = {key: self.sources[key] for key in sorted(self.sources, key=str)}
-        self.fields.reader.files.add(list(self.sources.values()))
+        self.fields.reader.together = list(self.sources.values())
+        self.fields.reader.files.add(self.fields.reader.together)
 
     def _take_apart(self, number: int, field: Any) -> Any:
         """Returns the field's frame: a Dataset of its small coordinates, in memory."""
@@ -86,11 +87,13 @@ class Operands:
     def read(self, box: Box) -> Cutout:
         """`box` includes the halo."""
         with sharing_reads():
+            if all(along.start >= 0 and along.stop <= self.sizes[dim] for dim, along in box.items()):
+                self.fields.reader.compute_together((one, _ranges_of(one, box)) for one in self.sources.values())
             return Cutout(box, {key: self.read_one(key, box) for key in self.sources})
 
     def read_one(self, key: Key, box: Box) -> np.ndarray:
         source = self.sources[key]
-        ranges = [box.get(dim, range(length)) for dim, length in zip(source.dims, source.shape)]
+        ranges = _ranges_of(source, box)
         if all(along.start >= 0 and along.stop <= length for along, length in zip(ranges, source.shape)):
             return self.fields.read(source, ranges)
         images = list(itertools.product(*map(self._images, source.dims, ranges)))
@@ -164,6 +167,10 @@ class Operands:
             if (number, name) in self.sources and name != LONE:
                 return (number, name), self.sources[number, name].variable
         return None, None
+
+
+def _ranges_of(source: Any, box: Box) -> list[range]:
+    return [box.get(dim, range(length)) for dim, length in zip(source.dims, source.shape)]
 
 
 def _period_of(labels: np.ndarray) -> Any:

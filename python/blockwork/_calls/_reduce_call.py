@@ -183,4 +183,5 @@ class ReduceCall:
 
 
 def _names_of_groups(by: Any) -> list[str]:
-    return [name for name in (by if isinstance(by, (Mapping, list, tuple)) else [by]) if isinstance(name, str)]
+    given = by if isinstance(by, (Mapping, list, tuple)) else [by]
+    return [name for one in given if isinstance(name := getattr(one, "name", one), str)]

@@ -40,6 +40,7 @@ class Request:
         groups = by if by is None or isinstance(by, Groups) else groups_of(by, sizes, coords, field)
         self.reduced = self._dims_to_reduce(dim, groups, sizes)
         self.groups = groups if groups and self._is_grouped_by(groups) else None
+        self.reduced += [dim for dim in self.groups.layers if dim not in self.reduced] if self.groups else []
         self.kept_by_groups = [dim for dim in groups.sizes if dim not in self.reduced] if groups else []
         self.coords = {name: getattr(coordinate, "variable", coordinate) for name, coordinate in coords.items()
                        if not set(coordinate.dims) & set(self.reduced)} | (self.groups.coords if self.groups else {})
@@ -127,11 +128,12 @@ class Request:
 
     def dims_of_result(self, dims: Iterable[Hashable], is_in_dataset: bool) -> list[Hashable]:
         """In the order of xarray. The groups take the place of their dimension if they have only one."""
-        groups, dims = self.groups, list(dims)
+        groups = self.groups
+        dims = [dim for dim in dims if not groups or dim not in groups.layers]
         kept, new = [dim for dim in dims if dim not in self.reduced], list(groups.coords) if groups else []
         if len(new) == 1 and is_in_dataset:
             ordered = new + kept
-        elif groups and len(new) == len(groups.sizes) == 1 and not groups.are_bins_of_histogram:
+        elif groups and len(new) == len(groups.sizes) - len(groups.layers) == 1 and not groups.are_bins_of_histogram:
             ordered = [new[0] if dim in groups.sizes else dim for dim in dims if dim in [*kept, *groups.sizes]]
         else:
             ordered = kept + new

@@ -12,6 +12,12 @@ from ._dataset_call import slices_in
 from ._operands import LONE
 
 Variables = dict[Hashable, Any]  # xarray's, with the coordinates among them
+NOTHING_IN_BINS = "None of the data falls within bins"  # xarray's words
+
+
+def has_empty_bins(error: BaseException) -> bool:
+    """Whether it is that of `groupby_bins` on a block that has nothing to put into them."""
+    return isinstance(error, ValueError) and str(error).startswith(NOTHING_IN_BINS)
 
 
 @dataclasses.dataclass
@@ -23,6 +29,7 @@ class Returned:
     attrs: dict[str, Any]
     name: Hashable = None  # of a DataArray
     weights: dict[Hashable, np.ndarray] = dataclasses.field(default_factory=dict)  # of each value in a mean
+    absent: Variables = dataclasses.field(default_factory=dict)  # masks of the pairs of labels that no block has given
 
     @staticmethod
     def of(returned: Any, who: str = "the function of apply") -> "Returned":

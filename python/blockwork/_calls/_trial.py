@@ -1,6 +1,7 @@
 """Tries the function of `apply` in the script, to learn what it returns. Every block is then compared with that."""
 
 import contextlib
+import itertools
 import math
 import warnings
 from collections.abc import Callable, Hashable, Iterator, Sequence
@@ -11,7 +12,7 @@ from .._errors import BadInput, describe
 from .._writing._dataset_output import Box, divide_up
 from ._division import Division
 from ._operands import Cutout, Operands
-from ._returned_block import Returned, without_halo
+from ._returned_block import Returned, has_empty_bins, without_halo
 
 _SAMPLE_LENGTH = 8
 _SAMPLE_CELLS = 1 << 17
@@ -56,7 +57,6 @@ class Trial:
                 self.cutout, self.box = self._small_sample(self._division.free)
                 self.returned = function(self.cutout, self.box)
             except Exception:
-                self.cutout, self.box = self._middle_block()
                 self.returned = self._try_a_block()
 
     def _free_what_the_result_lacks(self) -> None:
@@ -70,13 +70,18 @@ class Trial:
                     return division.add_free(dim for dim in cut if not any(dim in one.dims for one in data))
 
     def _try_a_block(self) -> Returned:
-        try:
-            return self._function(self.cutout, self.box)
-        except BadInput:
-            raise
-        except Exception as error:
-            raise BadInput("the function of apply failed in a trial on one block: "
-                           f"{describe(error, error.__traceback__)}") from error
+        """The one in the middle, unless that has nothing to put into the function's bins."""
+        for self.box in self._blocks_from_the_middle():
+            self.cutout = self._operands.read(self._operands.with_halo(self.box))
+            try:
+                return self._function(self.cutout, self.box)
+            except BadInput:
+                raise
+            except Exception as error:
+                if not has_empty_bins(failure := error):
+                    break
+        raise BadInput("the function of apply failed in a trial on one block: "
+                       f"{describe(failure, failure.__traceback__)}") from failure
 
     def derive_labels(self) -> None:
         """Blocks cannot write text, such as each day's season. A sample that spans its dimension gives all of it."""
@@ -110,10 +115,13 @@ class Trial:
                     arrays[key] = random.uniform(1, 2, arrays[key].shape).astype(arrays[key].dtype)
             yield Cutout(wide, arrays), box
 
-    def _middle_block(self) -> tuple[Cutout, Box]:
-        box = {dim: range(size)[first:first + self.lengths[dim]] for dim, size in self._sizes.items()
-               for first in [(size - 1) // 2 // self.lengths[dim] * self.lengths[dim]]}
-        return self._operands.read(self._operands.with_halo(box)), box
+    def _blocks_from_the_middle(self) -> Iterator[Box]:
+        def along(size: int, length: int) -> list[range]:
+            blocks = [range(size)[first:first + length] for first in range(0, size, length)]
+            return blocks[(middle := (size - 1) // 2 // length):] + blocks[:middle]
+
+        for ranges in itertools.product(*(along(size, self.lengths[dim]) for dim, size in self._sizes.items())):
+            yield dict(zip(self._sizes, ranges))
 
     def _small_sample(self, cut: Sequence[Hashable]) -> tuple[Cutout, Box]:
         """A few places' time series lie in every map, so a sample repeats the values of a few chunks."""

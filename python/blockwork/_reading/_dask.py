@@ -5,7 +5,7 @@ and need Dask no more. Any other graph is left to Dask a chunk at a time, with t
 xarray's. Either way, a small result of a large computation, such as the mean in
 `sst - sst.mean("time")`, is computed once before the job, since every block would need it.
 
-This looks at Dask's private parts, so whatever it does not recognise is left to Dask.
+A step is known only by its function and its arguments (see `_layers`). Any other is left to Dask.
 """
 
 import bisect
@@ -18,7 +18,7 @@ import math
 import operator
 import types
 import weakref
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from typing import Any
 
 import numpy as np
@@ -27,18 +27,16 @@ from .._plans import _fields
 from . import _graphs, _versions
 from ._backend import DecodedByXarray
 from ._coarsened import Coarsened, factors_of
-from ._datasets import selection_of
+from ._layers import Kind, call_in, elementwise_function, kind_of
 from ._lazy import (NOT_RECOGNISED, Boundaries, Corner, Expression, Indexed, LazyArray, Picked, View, is_stored,
                     require)
+from ._rearranging import Chunks, Rearrangement
 from ._retries import repeated
 
-Chunks = tuple[tuple[int, ...], ...]  # Dask's: the lengths along each axis
 Translation = tuple[Any, Chunks | None]  # a lazy array, and its chunks if they are known
 
-_OPERATORS = [getattr(operator, name) for name in (
-    "abs add and_ eq floordiv ge gt invert le lt mod mul ne neg or_ pow sub truediv xor".split())]
-_REARRANGEMENTS = {"broadcast_to", "concatenate", "getitem", "rechunk-merge", "transpose"}
-_MEAN = "mean_agg-aggregate"
+# These only move cells, or work cell by cell. None changes the chunks that it is given.
+_PLAIN = {Kind.READING, Kind.ELEMENTWISE, Kind.TRANSPOSING, Kind.SLICING, Kind.REARRANGING, Kind.BROADCASTING}
 
 # Limits on what is computed before the job: any array, and one that is in memory already or is the
 # result of a reduction.
@@ -51,28 +49,6 @@ _MAX_COPIED_BYTES = 64 << 20  # of an array that a task holds
 _MAX_COPIES = 2  # of each layer, on average, in a formula that is sliced again
 
 _copying_layers: dict[int, Any] = {}  # by the ids of the layers for which they stand
-
-
-def _kind(name: str) -> str:
-    return name.rpartition("-")[0]
-
-
-def _is_elementwise(function: Any) -> bool:
-    if isinstance(function, np.ufunc):
-        return function.nout == 1 and function.signature is None and not function.__name__.endswith("(vectorized)")
-    return function in [*_OPERATORS, np.where, np.clip]
-
-
-def _elementwise_function(layer: Any) -> Callable | None:
-    """That of a layer which works cell by cell."""
-    from dask.array import chunk
-
-    task = getattr(layer, "task", None)
-    function = getattr(task, "func", None)
-    is_typed = getattr(function, "__name__", "") == "_enforce_dtype"
-    if function is chunk.astype or (is_typed and _is_elementwise(task.kwargs["enforce_dtype_function"])):
-        return functools.partial(function, **task.kwargs)
-    return function if _is_elementwise(function) and not task.kwargs and not layer.new_axes else None
 
 
 def _bytes_of(layer: Any) -> float:
@@ -104,7 +80,7 @@ def _joined(chunks: dict[tuple[int, ...], np.ndarray]) -> tuple[np.ndarray, Chun
 
 
 class _ForGetter:
-    """Stands in a graph for an array that xarray has opened."""
+    """Stands in a graph for an array that xarray has opened. A task may change its chunk, so it gets no shared one."""
 
     def __init__(self, view: LazyArray, dtype: np.dtype, otherwise: Any) -> None:
         self._view, self._otherwise = view, view.wrapped if isinstance(view, DecodedByXarray) else otherwise
@@ -115,13 +91,13 @@ class _ForGetter:
                 isinstance(item, slice) and item.step in (None, 1) for item in key):
             lower, upper = zip(*(item.indices(length)[:2] for item, length in zip(key, self.shape)))
             if all(map(operator.lt, lower, upper)):
-                return np.asarray(self._view.read(lower, upper))
+                return np.require(self._view.read(lower, upper), requirements="WE")
         try:
             dropped = tuple(0 if isinstance(item, (int, np.integer)) else slice(None) for item in key)
             part = Picked.of(self._view, [[item] if isinstance(item, (int, np.integer)) else item for item in key])
         except NOT_RECOGNISED:
             return self._otherwise[key]
-        return np.asarray(part.read([0] * len(part.shape), part.shape)[dropped])
+        return np.require(part.read([0] * len(part.shape), part.shape)[dropped], requirements="WE")
 
     def __dask_tokenize__(self) -> int:
         return id(self)
@@ -216,11 +192,10 @@ def _on_copies(graph: Any) -> Any:
         layer, inputs = graph.layers[name], graph.dependencies[name]
         if not inputs and type(layer) is MaterializedLayer:
             return str(name).startswith("original-") or _is_in_memory(next(iter(layer.values()), None))
-        return f"original-{name}" in inputs or _kind(str(name)) in _REARRANGEMENTS or bool(_elementwise_function(layer))
+        return kind_of(graph, name) in _PLAIN
 
     def is_slicing(name: Any) -> bool:
-        layer = graph.layers[name]
-        return _kind(str(name)) == "getitem" and type(layer) is MaterializedLayer and name not in layer
+        return kind_of(graph, name) is Kind.SLICING and name not in graph.layers[name]
 
     if not hasattr(graph, "layers") or all(map(is_harmless, graph.layers)):
         return graph
@@ -254,47 +229,55 @@ class ComputedByDask(LazyArray):
     computes_whole_chunks = True
 
     def __init__(self, array: Any) -> None:
-        import dask
-
-        optimized, = dask.optimize(array)
-        self._tasks, self._name = dict(optimized.__dask_graph__()), optimized.name
-        self.shape = array.shape
+        self._array, self.shape = array, array.shape
         self._starts = [list(itertools.accumulate(lengths, initial=0)) for lengths in array.chunks]
         self._kept: dict[tuple[int, ...], np.ndarray] = {}
+        self.share_tasks([self])
 
-    def read(self, lower: Corner, upper: Corner) -> np.ndarray:
+    @staticmethod
+    def share_tasks(arrays: Sequence["ComputedByDask"]) -> None:
+        """Gives them one graph. Optimized apart, each would have its own copy of a step that they share."""
+        from dask.highlevelgraph import HighLevelGraph
+
+        graph = HighLevelGraph.merge(*(one._array.dask for one in arrays))
+        tasks = dict(arrays[0]._array.__dask_optimize__(graph, [one._array.__dask_keys__() for one in arrays]))
+        for array in arrays:
+            array._tasks = tasks
+
+    @staticmethod
+    def compute(boxes: Iterable[tuple["ComputedByDask", Corner, Corner]]) -> None:
+        """Has each array keep the chunks of its box. A task that several of them share runs once."""
         import dask
         from dask.optimization import cull
 
-        wanted = list(itertools.product(*[
-            range(bisect.bisect(starts, start) - 1, bisect.bisect_left(starts, end))
-            for starts, start, end in zip(self._starts, lower, upper)]))
-        self._kept = {position: self._kept[position] for position in wanted if position in self._kept}
-        if keys := [(self._name, *position) for position in wanted if position not in self._kept]:
-            computed = dask.get(cull(self._tasks, keys)[0], keys)
-            self._kept |= {key[1:]: _fields.unmasked(chunk) for key, chunk in zip(keys, computed)}
+        lacking: dict[int, list[tuple[ComputedByDask, tuple[int, ...]]]] = {}  # by the id of their graph
+        for array, lower, upper in boxes:
+            wanted = array._positions_in(lower, upper)
+            array._kept = {position: array._kept[position] for position in wanted if position in array._kept}
+            for position in (position for position in wanted if position not in array._kept):
+                lacking.setdefault(id(array._tasks), []).append((array, position))
+        for chunks in lacking.values():
+            keys = [(array._array.name, *position) for array, position in chunks]
+            for (array, position), chunk in zip(chunks, dask.get(cull(chunks[0][0]._tasks, keys)[0], keys)):
+                array._kept[position] = _fields.unmasked(chunk)
+
+    def _positions_in(self, lower: Corner, upper: Corner) -> list[tuple[int, ...]]:
+        return list(itertools.product(*[range(bisect.bisect(starts, start) - 1, bisect.bisect_left(starts, end))
+                                        for starts, start, end in zip(self._starts, lower, upper)]))
+
+    def read(self, lower: Corner, upper: Corner) -> np.ndarray:
+        self.compute([(self, lower, upper)])
 
         def part(position: tuple[int, ...]) -> np.ndarray:
             return self._kept[position][tuple(slice(max(start - starts[i], 0), end - starts[i]) for
                                               starts, i, start, end in zip(self._starts, position, lower, upper))]
 
-        parts = {position: part(position) for position in wanted}
+        parts = {position: part(position) for position in self._kept}
         dtype = np.result_type(*{one.dtype for one in parts.values()})  # masked chunks of integers may differ
         return _joined({position: _fields.exactly(one, dtype) for position, one in parts.items()})[0]
 
     def chunk_boundaries(self) -> Boundaries:
         return [sorted(set(starts) - {0, starts[-1]}) for starts in self._starts]
-
-
-class _Probe:
-    """Stands for one of Dask's chunks in a task, and notes how the task indexes it."""
-
-    def __init__(self, key: tuple, index: Any = ()) -> None:
-        self.key, self.index = key, index
-
-    def __getitem__(self, index: Any) -> "_Probe":
-        require(self.index == ())
-        return _Probe(self.key, index)
 
 
 class Translator:
@@ -317,9 +300,9 @@ class Translator:
 
     def lazy_array(self, may_translate: bool) -> LazyArray:
         self._compute_small_results()
-        with contextlib.suppress(Exception):  # a task may raise anything when it is given a probe
+        with contextlib.suppress(Exception):  # even RecursionError, since Dask can evaluate any graph
             # What `from_array` makes of an array has that array's cells, in any version.
-            require(may_translate or self._graph.dependencies[self._array.name] == {f"original-{self._array.name}"})
+            require(may_translate or self._kind(self._array.name) is Kind.READING)
             translated, _ = self._translate(self._array.name)
             if translated.shape == self._array.shape:
                 return translated
@@ -333,13 +316,22 @@ class Translator:
         return None
 
     def slices(self) -> Iterator[tuple[list[View | Picked], Any]]:
-        """For each layer that joins files, or takes a slice of them or of a formula: the views in it, and the graph
-        beneath it."""
-        for name in self._graph.layers:
-            if _kind(str(name)) in ("concatenate", "getitem") and (part := self.selection(name)):
-                nodes = part.nodes() if isinstance(part, Expression) else [part]
-                yield ([node for node in nodes if is_stored(node)],
-                       types.SimpleNamespace(dask=self._graph.cull_layers([name])))
+        """For each of the topmost layers that are selections of files, or formulas of those: the views in it, and the
+        graph beneath it."""
+        waiting, seen = [self._array.name], set()
+        while waiting:
+            if (name := waiting.pop()) in seen:
+                continue
+            seen.add(name)
+            nodes = part.nodes() if isinstance(part := self.selection(name), Expression) else [part]
+            if any(node is None or isinstance(node, Coarsened) or (isinstance(node, Picked) and not is_stored(node))
+                   for node in nodes):
+                waiting += self._graph.dependencies[name]
+            else:
+                yield list(filter(is_stored, nodes)), types.SimpleNamespace(dask=self._graph.cull_layers([name]))
+
+    def _kind(self, name: str) -> Kind:
+        return kind_of(self._graph, name)
 
     def _graph_for(self, name: str) -> Any:
         """The layers that one needs, with the engine's reader and with what is computed already."""
@@ -383,7 +375,7 @@ class Translator:
             return False
         if _bytes_of(layer) > 0 and layer.collection_annotations["shape"] == ():
             return True
-        if _kind(name) in _REARRANGEMENTS or _elementwise_function(layer) or f"original-{name}" in inputs:
+        if self._kind(name) in _PLAIN:
             return False
         if not inputs and name.startswith(("array-", "xarray-")):
             return _bytes_of(layer) <= _MAX_SHARED_BYTES
@@ -397,13 +389,16 @@ class Translator:
         layer = self._graph.layers[name]
         is_broadcast = math.prod(layer.collection_annotations["shape"]) < self._array.size
         return not is_broadcast and (len(layer) >= _CHUNKS_WORTH_A_JOB or (
-            _kind(name) == _MEAN and self.selection(name) is not None))
+            self._kind(name) is Kind.AVERAGING and self.selection(name) is not None))
 
     def _max_bytes_under(self, name: str) -> float:
         """Of the arrays that a layer is computed from. A slice does not count what it leaves out."""
         known, waiting = self._max_bytes, [name]
         while waiting:  # a graph may be too deep for recursion
-            inputs = () if _kind(waiting[-1]) == "getitem" else self._graph.dependencies[waiting[-1]]
+            inputs = self._graph.dependencies[waiting[-1]]
+            if self._kind(waiting[-1]) in (Kind.SLICING, Kind.REARRANGING) and len(inputs) == 1 and not (
+                    _bytes_of(self._graph.layers[waiting[-1]]) == _bytes_of(self._graph.layers[min(inputs)])):
+                inputs = ()
             if unknown := [one for one in inputs if one not in known]:
                 waiting += unknown
                 continue
@@ -418,35 +413,52 @@ class Translator:
             require(not any(map(np.ma.isMaskedArray, self._computed[name].values())))
             array, chunks = _joined({key[1:]: chunk for key, chunk in self._computed[name].items()})
             return Indexed(array), chunks
-        if inputs == {f"original-{name}"}:
-            opened, = self._graph.layers[f"original-{name}"].values()
-            chunks, = [slices.chunks for slices in layer.io_deps.values()]
+        kind = self._kind(name)
+        if kind is Kind.READING:
+            (below,), (chunks,) = inputs, [slices.chunks for slices in layer.io_deps.values()]
+            opened, = self._graph.layers[below].values()
             return self._view_of(opened), chunks
-        if function := _elementwise_function(layer):
-            return self._expression(layer, function)
-        if _kind(name) == _MEAN:
-            return self._coarsening(name)
-        require(_kind(name) in _REARRANGEMENTS)
-        if _kind(name) == "concatenate":
-            return self._concatenation(name)
-        below, = inputs
-        array, chunks = self._translate(below)
-        # A slice copies the formula beneath it, so the copies multiply with each pass of a filter.
+        if kind is Kind.ELEMENTWISE:
+            return self._expression(layer, elementwise_function(layer))
+        return {Kind.SLICING: self._rearrangement, Kind.REARRANGING: self._rearrangement,
+                Kind.TRANSPOSING: self._transposition, Kind.BROADCASTING: self._broadcast,
+                Kind.AVERAGING: self._coarsening}[kind](name)
+
+    def _to_copy(self, name: str) -> Translation:
+        """A slice copies the formula beneath it, so the copies multiply with each pass of a filter."""
+        array, chunks = self._translate(name)
         require(not isinstance(array, Expression) or len(array.nodes()) <= _MAX_COPIES * len(self._graph.layers))
-        if _kind(name) == "getitem" and any(str(key).startswith("shuffle-taker-") for key in layer):
-            return self._picking(name, array, chunks)
-        if _kind(name) == "getitem":
-            return self._slicing(name, array, chunks)
-        if _kind(name) == "transpose":
-            indices, = [axes for source, axes in layer.indices if axes is not None]
-            order = [indices.index(axis) for axis in layer.output_indices]
-            return array.transpose(order), chunks and tuple(chunks[axis] for axis in order)
-        chunks = (layer.collection_annotations or {}).get("chunks")  # which older versions lack
-        if _kind(name) == "broadcast_to":
-            target = Indexed(np.broadcast_to(False, layer.collection_annotations["shape"]))
-            return Expression(lambda cells, target: np.broadcast_to(cells, target.shape),
-                              (_with_axes(array, len(target.shape)), target)), chunks
         return array, chunks
+
+    def _transposition(self, name: str) -> Translation:
+        layer = self._graph.layers[name]
+        (below, indices), = layer.indices
+        order = [indices.index(axis) for axis in layer.output_indices]
+        require(len(layer.task.args) == 1 and layer.task.kwargs == {"axes": tuple(order)})
+        array, chunks = self._to_copy(below)
+        return array.transpose(order), chunks and tuple(chunks[axis] for axis in order)
+
+    def _broadcast(self, name: str) -> Translation:
+        layer, (below,) = self._graph.layers[name], self._graph.dependencies[name]
+        (array, old), about = self._to_copy(below), layer.collection_annotations
+        for (_, *position), task in layer.items():
+            (_, *source), shape = call_in(task).args
+            require(all(lengths == (1,) or (i == j and lengths[i] == length) for lengths, i, j, length in zip(
+                reversed(old), reversed(source), reversed(position), reversed(shape))))
+        target = Indexed(np.broadcast_to(False, about["shape"]))
+        return Expression(lambda cells, target: np.broadcast_to(cells, target.shape),
+                          (_with_axes(array, len(target.shape)), target)), about.get("chunks")  # older versions lack it
+
+    def _rearrangement(self, name: str) -> Translation:
+        def cells_of(source: str, items: tuple[Any, ...]) -> Any:
+            array, _ = self._to_copy(source)
+            return array if items == tuple(map(range, array.shape)) else Picked.of(array, [
+                slice(item.start, item.stop) if type(item) is range and item.step == 1 else item for item in items])
+
+        rearrangement = Rearrangement(name, self._graph.layers[name], lambda below: self._translate(below)[1])
+        parts, axis = rearrangement.parts()
+        arrays = list(itertools.starmap(cells_of, parts))
+        return arrays[0] if len(arrays) == 1 else View.join(arrays, axis), rearrangement.chunks()
 
     def _expression(self, layer: Any, function: Callable) -> Translation:
         from dask.blockwise import blockwise_token
@@ -462,38 +474,13 @@ class Translator:
             else:
                 require(tuple(axes) == tuple(layer.output_indices[ndim - len(axes):]))
                 source, chunks = self._translate(source)
-                chunks_of |= {(axis, sum(lengths)): lengths for axis, lengths in zip(axes, chunks or ())}
+                for axis, lengths in zip(axes, chunks or ()):  # `map_blocks` pairs chunks without aligning them
+                    require(chunks_of.setdefault((axis, sum(lengths)), lengths) == lengths)
                 source = _with_axes(source, ndim)
             operands.append(source)
         expression = Expression(function, tuple(operands))
         chunks = tuple(map(chunks_of.get, zip(layer.output_indices, expression.shape)))
         return expression, chunks if all(chunks) else None
-
-    def _line(self, name: str, axis: int) -> Iterator[_Probe]:
-        """What each chunk along one edge of a layer is made from. The rest follows from the edges."""
-        from dask.core import get, keys_in_tasks
-
-        layer = self._graph.layers[name]
-        position = [0] * (len(next(iter(layer))) - 1)
-        while (key := (name, *position)) in layer:
-            source, = keys_in_tasks(self._graph, [layer[key]])
-            require(source[0] in self._graph.dependencies[name])  # and no earlier step within this layer
-            probe, = get({source: _Probe(source), key: layer[key]}, [key])
-            require(isinstance(probe, _Probe))
-            yield probe
-            position[axis] += 1
-
-    def _concatenation(self, name: str) -> Translation:
-        layer = self._graph.layers[name]
-        for axis in range(len(next(iter(layer))) - 1):
-            parts = [probe.key[0] for probe in self._line(name, axis) if probe.key[1 + axis] == 0]
-            if len(parts) > 1:
-                views, chunks = zip(*map(self._translate, parts))
-                if not all(chunks):
-                    return View.join(views, axis), None
-                along = sum((one[axis] for one in chunks), ())
-                return View.join(views, axis), (*chunks[0][:axis], along, *chunks[0][axis + 1:])
-        return self._translate(*self._graph.dependencies[name])
 
     def _coarsening(self, name: str) -> Translation:
         from dask.array.reductions import mean_chunk, nannumel
@@ -501,62 +488,14 @@ class Translator:
         layers, (of_chunks,) = self._graph.layers, self._graph.dependencies[name]
         reshaped, = self._graph.dependencies[of_chunks]
         task, about = layers[of_chunks].task, layers[name].collection_annotations
-        require(_kind(reshaped) == "reshape" and task.func.func is mean_chunk and about["dtype"].name in (
-            "float32", "float64") and task.func.keywords == dict(sum=np.nansum, numel=nannumel, dtype=about["dtype"]))
+        require(task.func.func is mean_chunk and about["dtype"].name in ("float32", "float64")
+                and task.func.keywords == dict(sum=np.nansum, numel=nannumel, dtype=about["dtype"]))
+        sources = [call_in(one).args[0].key for _, one in sorted(layers[reshaped].items())]
+        require(self._kind(reshaped) is Kind.RESHAPING and all(map(operator.lt, sources, sources[1:])))
         array, _ = self._translate(*self._graph.dependencies[reshaped])
         factors = factors_of(array.shape, layers[reshaped].collection_annotations["shape"], task.kwargs["axis"])
         require((coarsened := Coarsened(array, factors, about["dtype"])).shape == tuple(about["shape"]))
         return coarsened, about.get("chunks")
-
-    def _picking(self, name: str, array: Any, chunks: Any) -> Translation:
-        """Positions along one axis, as in `clim.sel(month=time.dt.month)`. The tasks are run on the positions."""
-        from dask.core import get
-        from dask.optimization import cull
-
-        layer, (below,) = self._graph.layers[name], self._graph.dependencies[name]
-        # The layer of `a[[2, 0], ::-1]` also slices other axes, which positions along this one would not show.
-        require(all((key[0] if isinstance(key, tuple) else key).startswith((name, "shuffle-")) for key in layer))
-        axis, = {axis for key in layer if str(key).startswith("shuffle-taker-")
-                 for axis, item in enumerate(layer[key].value[1]) if not isinstance(item, slice) or item != slice(None)}
-
-        def along_axis(item: Any, otherwise: Any) -> list[Any]:
-            return [item if other == axis else otherwise for other in range(len(chunks))]
-
-        starts = itertools.accumulate(chunks[axis], initial=0)
-        positions = {(below, *along_axis(i, 0)): np.arange(start, end).reshape(along_axis(-1, 1))
-                     for i, (start, end) in enumerate(itertools.pairwise(starts))}
-        about = layer.collection_annotations
-        keys = list(itertools.takewhile(layer.__contains__, ((name, *along_axis(i, 0)) for i in itertools.count())))
-        picked = [np.ravel(part) for part in get(cull(dict(layer) | positions, keys)[0], keys)]
-        result = Picked.of(array, along_axis(np.concatenate(picked), slice(None)))
-        require(result.shape == tuple(about["shape"]))
-        return result, (*chunks[:axis], tuple(map(len, picked)), *chunks[axis + 1:])
-
-    def _slicing(self, name: str, array: Any, chunks: Any) -> Translation:
-        offsets = [list(itertools.accumulate(lengths, initial=0)) for lengths in chunks]
-
-        def picked_by(probe: _Probe) -> list[Any]:
-            """In the cells of the whole input."""
-            position = probe.key[1:]
-            shape = [lengths[i] for lengths, i in zip(chunks, position)]
-            starts = iter([along[i] for along, i in zip(offsets, position)])
-            shifted: list[Any] = []
-            for item in selection_of(probe.index, shape):
-                start = 0 if item is None else next(starts)
-                shifted.append(range(item.start + start, item.stop + start)
-                               if isinstance(item, range) else item if item is None else item + start)
-            return shifted
-
-        selection = picked_by(next(self._line(name, 0)))
-        kept = [i for i, item in enumerate(selection) if not isinstance(item, int)]
-        new_chunks = []
-        for axis, i in enumerate(kept):
-            ranges = [picked_by(probe)[i] for probe in self._line(name, axis)]
-            require(all(a.stop == b.start for a, b in itertools.pairwise(ranges)))
-            if selection[i] is not None:
-                selection[i] = range(ranges[0].start, ranges[-1].stop)
-            new_chunks.append(tuple(1 if along is None else len(along) for along in ranges))
-        return array.select(selection), tuple(new_chunks)
 
 
 def _with_axes(array: Any, ndim: int) -> Any:

@@ -39,6 +39,7 @@ class Input:
 
     def __init__(self) -> None:
         self.files = Files()
+        self.together: list[Any] = []  # the variables that blocks will give to `compute_together`
         self._is_opaque: dict[str, bool] = {}  # by the names of Dask's arrays; see `_opaque`
         self._computed: dict[str, tuple[Any, LazyArray]] = {}  # likewise the small ones, with their chunks in memory
         self._originals: list[Any] = []  # of those
@@ -69,13 +70,17 @@ class Input:
             self._is_opaque[cells.name] = _opaque.has_opaque_source(cells)
         return self._is_opaque.get(cells.name, False)
 
-    def _compute_once(self, cells: Any) -> LazyArray:
-        if cells.name not in self._computed:
-            self.files.refuse_if_misread(cells)
-            with self.files.reading([cells]):
-                in_memory = _opaque.computed(repeatable(cells))
-            self._computed[cells.name] = in_memory, ComputedByDask(in_memory)
-        return self._computed[cells.name][1]
+    def _is_computed_once(self, cells: Any) -> bool:
+        return self._has_opaque_source(cells) and _opaque.is_small(cells)
+
+    def _compute_once(self, arrays: Iterable[Any]) -> None:
+        fellows = filter(self._is_computed_once, map(cells_of, self.together))
+        if new := {cells.name: cells for cells in [*arrays, *fellows] if cells.name not in self._computed}:
+            for cells in new.values():
+                self.files.refuse_if_misread(cells)
+            with self.files.reading(list(new.values())):
+                in_memory = _opaque.computed(*map(repeatable, new.values()))
+            self._computed |= {name: (cells, ComputedByDask(cells)) for name, cells in zip(new, in_memory)}
 
     def settle(self, arrays: Iterable[Any], paths: Sequence[str]) -> list[Any]:
         """Computes the small ones of Dask's `arrays` that have opaque sources. A large one needs some declared `paths`,
@@ -88,8 +93,8 @@ class Input:
                 self._of_tasks = _engine.Rereadable.as_of_now([path for path in paths if not _identity.is_url(path)])
             self.files.translation_of(cells)  # which computes its means once, and not in every worker
         self._originals = list(filter(_opaque.is_small, opaque))
-        for cells in self._originals:
-            self._compute_once(cells)
+        self._compute_once(self._originals)
+        self.files.share_tasks(one for one in self.together if not self._is_computed_once(cells_of(one)))
         return [] if self._of_tasks is None else [self._of_tasks]
 
     def digests_of_computed(self) -> list[str]:
@@ -110,7 +115,8 @@ class Input:
         if not self._has_opaque_source(cells := cells_of(source)):
             return self.files.view_of(source)
         if _opaque.is_small(cells):
-            return self._compute_once(cells)
+            self._compute_once([cells])
+            return self._computed[cells.name][1]
         return None if self._of_tasks is None else self.files.view_of(source)
 
     def chunk_boundaries(self, variable: Any) -> list[list[int]]:
@@ -129,6 +135,12 @@ class Input:
             return not _opaque.is_small(cells)
         view = self.files.view_of(variable)
         return view.computes_whole_chunks if view else variable.chunks is not None
+
+    def compute_together(self, boxes: Iterable[tuple[Any, Sequence[range]]]) -> None:
+        """Before these boxes of several variables are read, runs each task that they share once."""
+        ComputedByDask.compute(
+            (view, [along.start for along in box], [along.stop for along in box]) for source, box in boxes
+            if all(box) and isinstance(view := self._view_of(source), ComputedByDask))
 
     def read_box(self, source: Any, lower: Corner, upper: Corner) -> np.ndarray:
         """In the order of the source's own axes. The result may be a view that must not be changed."""

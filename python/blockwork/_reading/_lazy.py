@@ -39,7 +39,7 @@ _boxes_read: contextvars.ContextVar[dict | None] = contextvars.ContextVar("boxes
 
 @contextlib.contextmanager
 def sharing_reads() -> Iterator[None]:
-    """Keeps what is read inside it, so that expressions which share an input read it once.
+    """Keeps what is read inside it, so that expressions which share an input read it once. That is read-only.
 
     The chunk cache does not do that, since it frees a chunk as soon as each of its cells has been read.
     """
@@ -154,6 +154,7 @@ class View(LazyArray):
             if all(map(operator.le, [*start, *upper], [*lower, *end])):
                 return cells[tuple(slice(low - first, high - first) for first, low, high in zip(start, lower, upper))]
         boxes.append((lower, upper, self._read(lower, upper)))
+        boxes[-1][2].flags.writeable = False
         return boxes[-1][2]
 
     def _read(self, lower: Corner, upper: Corner) -> np.ndarray:
@@ -192,6 +193,8 @@ class Picked(LazyArray):
     @staticmethod
     def of(array: Any, key: Sequence[Any]) -> Any:
         """`key` has an integer, a slice or a list of positions for each axis, or None for a new one."""
+        if isinstance(array, Expression):
+            return array.picked(key)
         view, old = (array.view, array.positions) if isinstance(array, Picked) else (
             array, map(range, array.shape))
         axes = iter(old)
@@ -310,10 +313,14 @@ class Expression(LazyArray):
         return [node for node in self.nodes() if not isinstance(node, Expression)]
 
     def select(self, selection: Selection) -> "Expression":
+        return self.picked([slice(item.start, item.stop) if isinstance(item, range) else item for item in selection])
+
+    def picked(self, key: Sequence[Any]) -> "Expression":
+        """`key` is as for `Picked.of`."""
         def of_leaf(leaf: Any) -> LazyArray:
-            lengths = iter(leaf.shape)
-            return leaf.select([item if item is None or next(lengths) > 1 else
-                                range(1) if isinstance(item, range) else 0 for item in selection])
+            is_broadcast = iter(map(operator.ne, leaf.shape, self.shape))
+            return Picked.of(leaf, [item if item is None or not next(is_broadcast) else
+                                    0 if isinstance(item, (int, np.integer)) else slice(None) for item in key])
 
         return self._evaluate(of_leaf, Expression)
 

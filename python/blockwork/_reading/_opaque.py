@@ -86,20 +86,23 @@ def too_large(array: Any) -> BadInput:
                     'or folders that its tasks read, as in rereadable=["data/"], so that a change to them is noticed')
 
 
-def computed(array: Any) -> Any:
-    """The same array, with its chunks in memory. Each task runs once."""
+def computed(*arrays: Any) -> list[Any]:
+    """The same arrays, with their chunks in memory. Each task runs once, even if several of them need it."""
     import dask.threaded
     from dask.core import flatten
     from dask.highlevelgraph import HighLevelGraph
 
-    keys = list(flatten(array.__dask_keys__()))
+    def in_memory(array: Any, keys: list[Any], chunks: Iterable[Any]) -> Any:
+        # A task may return a view of a file, or an array that is still lazy.
+        own = {key: chunk.copy() if np.ma.isMaskedArray(chunk) else np.array(chunk) for key, chunk in zip(keys, chunks)}
+        return type(array)(HighLevelGraph.from_collections(array.name, own), array.name, array.chunks, meta=array._meta)
+
+    keys = [list(flatten(array.__dask_keys__())) for array in arrays]
+    graph = HighLevelGraph.merge(*(array.dask for array in arrays))
     # The pool's threads must have ended before the workers are forked.
-    with concurrent.futures.ThreadPoolExecutor(_graphs.thread_count(array)) as pool:
-        chunks = dict(zip(keys, repeated(functools.partial(dask.threaded.get, array.dask, keys, pool=pool))))
-    for key, chunk in chunks.items():  # a task may return a view of a file, or an array that is still lazy
-        chunks[key] = chunk.copy() if np.ma.isMaskedArray(chunk) else np.array(chunk)
-    graph = HighLevelGraph.from_collections(array.name, chunks)
-    return type(array)(graph, array.name, array.chunks, meta=array._meta)
+    with concurrent.futures.ThreadPoolExecutor(min(map(_graphs.thread_count, arrays))) as pool:
+        chunks = repeated(functools.partial(dask.threaded.get, graph, keys, pool=pool))
+    return list(map(in_memory, arrays, keys, chunks))
 
 
 def held_by_tasks(arrays: Iterable[Any], without: Iterable[Any] = ()) -> list[np.ndarray]:

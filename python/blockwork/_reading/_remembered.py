@@ -2,7 +2,8 @@
 
 xarray loads coordinates as it opens a file, but reads cells later. If a forecast has moved on meanwhile, new cells
 would get old dates. So unless its files are older than the process, the array must agree with them, or else another
-array on the same opening must. See journal/declared-input.md.
+array on the same opening must. A NetCDF file that xarray still holds open need only not contradict it, since
+`_replaced` has shown that it is the same file. See journal/declared-input.md.
 """
 
 import contextlib
@@ -22,10 +23,12 @@ from .._fingerprint._identity import stacks_under
 from ._lazy import NOT_RECOGNISED, Picked, View
 from ._packing import PACKING
 from ._remote import pickle_of
-from ._replaced import OPEN_AGAIN
+from ._replaced import OPEN_AGAIN, is_held_open
 from ._retries import repeated
 from ._stamps import Coordinate
 from ._xarray import Files, name_of, path_of
+
+_KEEP_IT = "keep the Dataset as it was opened in a variable of its own"
 
 
 @dataclasses.dataclass(frozen=True, eq=False)
@@ -79,6 +82,22 @@ def _is_equal(ours: np.ndarray, theirs: np.ndarray, is_exact: bool) -> bool:
     """The files of a series may differ in how their latitudes were rounded."""
     return ours.size == theirs.size and (_keys(ours) == _keys(theirs) or (
         not is_exact and ours.dtype.kind == "f" and np.allclose(ours, theirs, rtol=2. ** -22, atol=0, equal_nan=True)))
+
+
+def _all_remembered(ours: Any) -> np.ndarray:
+    """A slice of a coordinate is a view, which keeps all the labels that were loaded."""
+    whole = values = ours.values
+    while isinstance(whole.base, np.ndarray):
+        whole = whole.base
+    if whole.dtype == np.int64 and values.dtype.kind in "mM":
+        return whole.view(values.dtype)
+    return whole if whole.dtype == values.dtype else values
+
+
+def _held_in_order(values: np.ndarray, of_axes: Mapping[_Axis, np.ndarray]) -> set[_Axis]:
+    places = {key: place for place, key in enumerate(_keys(values))}
+    found = {axis: [places.get(key, -1) for key in _keys(own)] for axis, own in of_axes.items()}
+    return {axis for axis, at in found.items() if -1 not in at and at == sorted(at)}
 
 
 def _segments_of(view: View | Picked) -> list[Any]:
@@ -179,11 +198,34 @@ class _Comparison:
         axes = self.axes_under(array)
         for dim in dict.fromkeys(axis.dim for axis in axes):
             along = [axis for axis in axes if axis.dim == dim]
-            outcomes = [self._unproved(array, array[name], along, all_axes) for name in self._names_for(array, along)]
-            if outcomes and all(outcomes):
+            names = self._names_for(array, along)
+            outcomes = [self._unproved(array, array[name], along, all_axes) for name in names]
+            if not outcomes or not all(outcomes):
+                continue
+            if self._is_as_read(array, array[names[0]], along):
                 raise BadInput(f"{outcomes[0][0].path} was replaced after xarray had opened it, as its coordinate "
-                               f"{dim!r} shows: {OPEN_AGAIN}. (If it is the script that has changed or regrouped that "
-                               "coordinate, keep the Dataset as it was opened in a variable of its own.)")
+                               f"{dim!r} shows: {OPEN_AGAIN}. (If it is the script that has changed that coordinate, "
+                               f"{_KEEP_IT}.)")
+            for axis in (axis for axis in outcomes[0] if not self._is_still_open(axis)):
+                raise BadInput(f"the script has changed or regrouped the coordinate {dim!r}, so nothing shows whether "
+                               f"{axis.path} was replaced after xarray had opened it: {_KEEP_IT}")
+
+    def _is_still_open(self, axis: _Axis) -> bool:
+        return ("://" not in axis.path and self._files.is_inspected(axis.leaf) and len(axis.dims) <= 4
+                and hasattr(axis.leaf, "datastore") and is_held_open(axis.leaf))
+
+    def _is_as_read(self, array: Any, ours: Any, axes: list[_Axis]) -> bool:
+        """Whether this array, or another on its opening, seems to have each cell's label as it came from the files."""
+        def is_whole(coordinate: Any) -> bool:
+            return "dtype" in coordinate.encoding and _all_remembered(coordinate).size in (
+                _length_of(axes), axes[0].length)
+
+        leaves, dim = {id(axis.leaf) for axis in axes}, axes[0].dim
+        view, _ = self._files.selections_in(array)
+        repeats = isinstance(view, Picked) and any(len(np.unique(along)) < len(along) for along in view.positions)
+        return is_whole(ours) or ("dtype" in ours.encoding and view is not None and not repeats) or any(
+            is_whole(other[dim]) and leaves <= set(map(id, _leaves(other.variable._data)))
+            for other in self._others_on(dim))
 
     def _unproved(self, array: Any, ours: Any, axes: list[_Axis], all_axes: list[_Axis]) -> list[_Axis]:
         """Those that neither this array nor another on the same opening shows to be as they were opened."""
@@ -279,12 +321,13 @@ class _Comparison:
 
     def _differing(self, array: Any, ours: Any, axes: list[_Axis], theirs: Mapping[str, np.ndarray],
                    is_strict: bool) -> list[_Axis]:
-        def as_opened(axis: _Axis) -> np.ndarray:
-            return theirs[axis.path][:axis.length]
-
-        are_dates = _holds_dates(ours)
+        as_opened = {axis: theirs[axis.path][:axis.length] for axis in axes if axis.path in theirs}
+        are_dates, remembered = _holds_dates(ours), _all_remembered(ours)
+        if remembered.size > ours.size and _held_in_order(remembered, as_opened) == set(axes) and (
+                set(_keys(remembered)) == set(_keys(np.concatenate(list(as_opened.values()))))):
+            return []
         axes = [axis for axis in axes if (
-            not _is_equal(ours.values, as_opened(axis), are_dates) if axis.path in theirs else is_strict or are_dates)]
+            not _is_equal(ours.values, as_opened[axis], are_dates) if axis in as_opened else is_strict or are_dates)]
         if not axes:
             return axes
         dim = axes[0].dim
@@ -293,11 +336,8 @@ class _Comparison:
             at_odds = {*_paths_at_odds(whole, ours, dim, theirs), *_paths_in(whole).difference(theirs)}
             return [axis for axis in axes if axis.path in at_odds]
         # Dask computes it. So either it has all of a file's values, in order, or it has those of one of its slices.
-        places = {key: place for place, key in enumerate(_keys(ours.values))}
-        found = {axis: [places.get(key, -1) for key in _keys(as_opened(axis))] for axis in axes if axis.path in theirs}
-        held = {axis for axis, at in found.items() if -1 not in at and at == sorted(at)}
-        axes = _unsliced(axes, held, parts, ours, theirs)
-        if axes and not (are_dates or is_strict) and places.keys() <= {
+        axes = _unsliced(axes, _held_in_order(ours.values, as_opened), parts, ours, theirs)
+        if axes and not (are_dates or is_strict) and set(_keys(ours.values)) <= {
                 key for values in theirs.values() for key in _keys(values)}:
             return []  # as after `sortby`. Unlike dates, these do not move along their axis from one run to the next
         return axes

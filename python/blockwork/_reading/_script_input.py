@@ -44,7 +44,7 @@ class ScriptInput:
             elif _opaque.has_opaque_source(given_cells):
                 if _opaque.is_small(cells):
                     with self._files.reading([cells]):
-                        cells = repeatable(_opaque.computed(cells))
+                        cells = repeatable(*_opaque.computed(cells))
                 elif not paths:
                     raise _opaque.too_large(cells)
             if cells is not given_cells:

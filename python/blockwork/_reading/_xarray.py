@@ -278,6 +278,17 @@ class Files:
             self._views[key] = data, self._translate(data)  # `data` keeps its id taken
         return self._views[key][1]
 
+    def share_tasks(self, sources: Iterable[Any]) -> None:
+        """Gives one graph to those of these variables that are left to Dask."""
+        arrays = {data.name: data for source in sources for data in _data_of(source) if hasattr(data, "dask")}
+        left = [name for name, data in arrays.items() if isinstance(self.translation_of(data), ComputedByDask)]
+        if len(left) > 1:
+            # A step that was computed beforehand for one of them must not run again for another.
+            for name in (name for name in left if self._computed.keys() & arrays[name].dask.layers.keys()):
+                self._views.pop(name, None)
+            views = [self.translation_of(arrays[name]) for name in left]
+            ComputedByDask.share_tasks([view for view in views if isinstance(view, ComputedByDask)])
+
     def _translate(self, data: Any) -> LazyArray | None:
         if data.dtype.kind not in "biuf" or 0 in data.shape or not data.shape:
             return None
