@@ -153,6 +153,11 @@ int resume(const Words& words) {
   // all saved work is lost. Give it when a pause or a refusal says to (journal/operators.md).
   app.add_flag("--from-start", handover.from_start, "drop the commit and load the input again");
   add_unchanged_flag(app);
+  // Keeps saved work that would be refused; there is no gain to measure. It is off because two
+  // orders would be mixed in the answer if they do matter (journal/orders-of-sets.md).
+  app.add_flag_callback(
+      "--any-order", [] { setenv(bw::any_order_variable, "1", 1); },
+      "your word that the answer does not depend on the order of Python's sets");
   parse(app, words);
 
   const bw::JobDir dir = dir_to_resume(path);
@@ -177,6 +182,7 @@ int resume(const Words& words) {
       bw::JobDir(job.first_node ? bw::fs::path(handover.node->dir) : bw::program_dir_of(dir, job)));
   if (handover.node && !handover.node->name.empty())
     handover.ticket = bw::draw_ticket_for(*handover.node);
+  setenv(bw::hash_seed_variable, job.hash_seed.c_str(), /*replace=*/0);
   become_job(handover, job.executable, job.command);
 }
 

@@ -29,7 +29,7 @@ namespace bw {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Hash, high, low)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LaunchId, value)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Ticket, launch, fresh_starts)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Ticket, launch, fresh_starts, first_launch)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Address, host, port)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Network, listen, advertise, node_port, first_port, last_port)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LedgerPlace, dir, endpoints, key, ca, certificate, private_key)
@@ -38,11 +38,11 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NodeOptions, name, dir, secret, network, ledg
                                    private_parent, began_on_several)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Resources, machines, workers, memory_bytes, over_network,
                                    workers_per_core)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Program, executable, command, cwd)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Program, executable, command, cwd, hash_seed)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(JobPosition, ordinal, serial, identity, named_dir, program_dir)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(JobFile, executable, command, cwd, host, position, fingerprint,
-                                   machines, processes, ledger, own_etcd, node, first_node, start,
-                                   resources_by_request, node_instances)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(JobFile, executable, command, cwd, hash_seed, host, position,
+                                   fingerprint, machines, processes, ledger, own_etcd, node,
+                                   first_node, start, resources_by_request, node_instances)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PoolPlace, dir, job, machines_on_host)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Handover, resumed, from_start, resume_dir, process, node,
                                    takes_turns, pool, may_be_followed, first_node, start, ticket,
@@ -52,7 +52,7 @@ namespace {
 
 using Json = nlohmann::json;
 
-constexpr int job_layout = 1;  // Each release raises it. Until 0.1.0, job.json had none.
+constexpr int job_layout = 2;  // Each release raises it. Until 0.1.0, job.json had none.
 constexpr const char* from_start_mark = "from-start";
 constexpr std::string_view named_job_prefix = "named-job-";
 

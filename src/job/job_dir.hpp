@@ -52,11 +52,16 @@ struct NodeOptions {
   bool began_on_several = false;  // as the record says; only a machine that is alone asks it
 };
 
-// What `blockwork resume` runs.
+inline constexpr const char* hash_seed_variable = "PYTHONHASHSEED";
+
+// What `blockwork resume` and a pool run.
 struct Program {
   std::string executable;
   std::vector<std::string> command;  // empty if it cannot be run again, as in a notebook
   std::string cwd;                   // in which it started
+  // It decides Python's hash() of a string, and so the order of sets. A seed that Python has drawn
+  // itself cannot be given to another interpreter, so all later ones then agree on this one.
+  std::string hash_seed = "0";
 
   bool operator==(const Program&) const = default;
 };

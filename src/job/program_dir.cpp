@@ -303,7 +303,10 @@ class ProgramDir {
 
 Program program_of(const RunOptions& options) {
   std::error_code ignored;
-  return {fs::read_symlink("/proc/self/exe", ignored), options.command, start_directory};
+  Program program{fs::read_symlink("/proc/self/exe", ignored), options.command, start_directory};
+  const char* const seed = std::getenv(hash_seed_variable);
+  if (seed != nullptr && *seed >= '0' && *seed <= '9') program.hash_seed = seed;
+  return program;
 }
 
 void set_start_directory(const std::string& dir) { start_directory = dir; }

@@ -1,12 +1,15 @@
 #include "launcher/gate.hpp"
 
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include <blockwork/detail/refusals.hpp>
 
 #include "job/ledger_client.hpp"
+#include "job/program_dir.hpp"
 #include "job/sequence_dir.hpp"
 #include "protocol/launches.hpp"
+#include "storage/ledger/registers.hpp"
 
 namespace bw {
 namespace {
@@ -30,26 +33,39 @@ Ticket draw_late(const Handover& handover) {
                         "again");
                   });
   const bool may_be_stale =
-      ticket->launch != first_launch || (ticket->fresh_starts > 0 && !handover.from_start);
+      !ticket->is_of_first_launch() || (ticket->fresh_starts > 0 && !handover.from_start);
   if (may_be_stale && !is_said_to_be_unchanged()) ticket->launch = ticket_of_a_new_launch().launch;
   return *ticket;
 }
 
-}  // namespace
-
-bool is_said_to_be_unchanged() {
-  const char* value = std::getenv(unchanged_variable);
+bool is_said(const char* variable) {
+  const char* value = std::getenv(variable);
   return value != nullptr && std::string_view(value) == "1";
 }
+
+// A process that gets no answer has no evidence, and so shares its launch with nobody.
+LaunchId first_launch_in(Registers& registers) {
+  const Bytes own = to_bytes(LaunchId(random_number()));
+  return from_bytes<LaunchId>(registers.propose("first-launch", own, Durable::yes).value_or(own));
+}
+
+}  // namespace
+
+bool is_said_to_be_unchanged() { return is_said(unchanged_variable); }
 
 std::optional<Ticket> draw_ticket_for(const NodeOptions& node) {
   std::optional<SequenceDir> sequence;
   if (!node.jobs_dir.empty()) sequence.emplace(node.jobs_dir);
+  // They hold the ledger's directory, so the record is read from the same file system.
+  const std::unique_ptr<Registers> registers =
+      storage::open_registers(node.ledger, node.share_with);
   std::optional<Record> record;
+  std::optional<CoordinatorStatus> status;
   const auto read = [&](int job) {
     LedgerClient ledger(sequence ? sequence->ledger_of(job, node.ledger) : node.ledger);
     if (!ledger.refresh()) return false;
     record = ledger.latest().record;
+    status = ledger.latest().coordinator_status;
     return true;
   };
   int job = sequence ? sequence->latest_job() : 1;
@@ -66,15 +82,20 @@ std::optional<Ticket> draw_ticket_for(const NodeOptions& node) {
       }
       ++job;
     }
-    Ticket ticket = draw_ticket(record ? &*record : nullptr, job);
+    const LaunchId first = first_launch_in(*registers);
+    Ticket ticket =
+        draw_ticket({first, record ? &*record : nullptr, status ? &*status : nullptr, job});
     // A ledger that has lost a finished job must not make this process pass for one of its launch.
     if (sequence && sequence->has_result(job) && !(record && record->launch))
       ticket = ticket_of_a_new_launch();
+    // Nor must a directory that is not mounted yet, and so hides the program's later jobs.
+    if (sequence && record && record->is_done() && !storage::status_of(sequence->own_folder()))
+      ticket.launch = ticket_of_a_new_launch().launch;
     if (is_said_to_be_unchanged()) {
       while (job > 1 && !(record && record->launch)) {  // to the latest job that has placed blocks
         if (!read(--job)) return std::nullopt;
       }
-      ticket = draw_ticket_on_word(record ? &*record : nullptr);
+      ticket = draw_ticket_on_word({first, record ? &*record : nullptr});
     }
     if (sequence) ticket.fresh_starts = sequence->start();
     return ticket;
@@ -101,6 +122,7 @@ Ticket own_ticket(const detail::Plan& plan) {
       !handover.node || handover.node->is_slurms || is_job_older_than_command;
   ticket.is_trusted =
       plan.is_closed || (is_said_to_be_unchanged() && !is_word_void && is_launch_final);
+  ticket.orders = digest_of(to_bytes(plan.orders));
   return ticket;
 }
 
@@ -121,8 +143,10 @@ void come_to_job(bool had_finished_before_command) {
 
 void join_new_launch(std::uint32_t fresh_starts) {
   if (!ticket_of_this_machine) ticket_of_this_machine = Handover::from_environment().ticket;
-  if (ticket_of_this_machine && ticket_of_this_machine->fresh_starts != Ticket::after_any_start)
-    ticket_of_this_machine = {.launch = first_launch, .fresh_starts = fresh_starts};
+  if (!ticket_of_this_machine || ticket_of_this_machine->fresh_starts == Ticket::after_any_start)
+    return;
+  ticket_of_this_machine->launch = ticket_of_this_machine->first_launch;
+  ticket_of_this_machine->fresh_starts = fresh_starts;
 }
 
 void leave_own_launch() {
@@ -147,6 +171,20 @@ void refuse_saved_work(const std::string& resume, const std::string& from_start)
       "changed. The saved work is kept. If nothing has changed: {} --unchanged. To compute it all "
       "again: {}",
       resume, from_start));
+}
+
+void refuse_other_orders(const Record& record, const detail::Plan& plan, const JobDir& dir,
+                         const JobFile& file) {
+  if (is_said(any_order_variable) || !has_work_in_other_order(record, own_ticket(plan))) return;
+  std::vector<std::string> names;
+  for (const auto& [name, digest] : plan.orders) names.push_back(name);
+  throw BadInput(fmt::format(
+      "the job's callbacks can see {}, which Python has chosen anew for this run. The saved work "
+      "is kept. If that cannot change the answer: {}{} --any-order. To compute it all again: {}. A "
+      "job that uses sorted() and zlib.crc32() needs neither",
+      fmt::join(names, " and "), resume_command(dir, file),
+      is_said_to_be_unchanged() ? " --unchanged" : "",
+      resume_command(dir, file, /*from_start=*/true)));
 }
 
 void refuse_ledger_of_other_job() {

@@ -11,6 +11,8 @@ namespace bw {
 // `--unchanged` sets it to 1.
 inline constexpr const char* unchanged_variable = "BLOCKWORK_UNCHANGED";
 bool is_said_to_be_unchanged();
+// `--any-order` sets it to 1.
+inline constexpr const char* any_order_variable = "BLOCKWORK_ANY_ORDER";
 
 // For `blockwork node` and `resume`, before the program can read anything. Returns nothing if the
 // ledger does not answer.
@@ -36,5 +38,9 @@ void leave_own_launch();
 fs::path mark_of_refused_work(const JobDir& dir, const std::string& machine);
 [[noreturn]] void refuse_saved_work(const std::string& resume, const std::string& from_start);
 [[noreturn]] void refuse_ledger_of_other_job();
+// Throws BadInput if the record's work was made under other Plan::orders. The analyst has changed
+// nothing then, so --unchanged does not cover it.
+void refuse_other_orders(const Record& record, const detail::Plan& plan, const JobDir& dir,
+                         const JobFile& file);
 
 }  // namespace bw

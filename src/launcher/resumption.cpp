@@ -237,7 +237,7 @@ void turn_to_second_plan(PreparedJob& job, bool is_touched) {
     record.commit = record.lasting = nullptr;
     View view = *record.view;
     view.placement = {};
-    view.members_before_wait.reset();
+    view.has_only_holders = false;
     record.view = std::make_shared<const View>(std::move(view));
     return true;
   });
@@ -273,7 +273,7 @@ LedgerReading read_earlier_launches(const PreparedJob& job) {
   // ledger first. But one that was started after the job had begun must pass the gate.
   const Ticket& ticket = job.setup.settings.ticket;
   const bool may_be_later = job.file.node && !ticket.is_trusted && !job.file.node->is_slurms &&
-                            ticket.launch != first_launch;
+                            !ticket.is_of_first_launch();
   if (!job.resumed && !job.was_here_before && !may_be_later) return {};
   // Nor does one whose peer has seen the job go on from where this machine left it.
   if (const Joining& joining = job.setup.joining;
@@ -313,6 +313,7 @@ LedgerReading read_earlier_launches(const PreparedJob& job) {
   }
   const Course course = decide_course(facts);
   throw_if_refusal(course, job, facts);
+  if (facts.record) refuse_other_orders(*facts.record, job.setup.plan, job.dir, job.file);
   if (!job.from_start) hand_over_stores(job, facts.record);
   if (course == Course::retry) clear_failure(job, ledger);
   return ledger.latest();

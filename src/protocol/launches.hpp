@@ -9,17 +9,21 @@
 
 namespace bw {
 
-// It changes whenever a process is admitted, except while the job waits for the analyst's word. So
-// all who are started during that wait are of one launch, and can begin the job again together.
-std::uint64_t digest_of_members(const View& view);
+// What a command finds in the ledger before it starts its program.
+struct LedgerAtCommand {
+  // A random number that the first command has written there. A place that only looks like the
+  // ledger, such as the folder beneath a mount, has no record either, but it has another number.
+  LaunchId first_launch{};
+  const Record* record = nullptr;  // null if there is none yet
+  const CoordinatorStatus* status = nullptr;
+  int job = 1;  // the number of the record's job in its program
+};
 
-// The ticket of a process that is started while the ledger holds `record`, which is null if there
-// is none yet. `job` is that job's number in its program.
-Ticket draw_ticket(const Record* record, int job = 1);
+Ticket draw_ticket(const LedgerAtCommand& ledger);
 
-// As above, for a process that has the analyst's word. That word is about the work that there is
-// now, so the process joins its launch, and is a stranger to any that may begin again later.
-Ticket draw_ticket_on_word(const Record* record);
+// For a process that has the analyst's word. That word is about the work that there is now, so the
+// process joins its launch, and is a stranger to any that may begin again later.
+Ticket draw_ticket_on_word(const LedgerAtCommand& ledger);
 
 // Whether the process may run callbacks, and give the result, if the work belongs to `launch`.
 inline bool may_work_for(std::optional<LaunchId> launch, const Ticket& ticket) {
@@ -32,6 +36,9 @@ std::optional<LaunchId> launch_for(const Record& record, const View& view);
 
 // How many live members may be given blocks, without the job's beginning again.
 std::size_t count_able_to_work(const Record& record, const View& view);
+
+// Whether a commit or a result was made by processes whose sets had other orders than this one's.
+bool has_work_in_other_order(const Record& record, const Ticket& ticket);
 
 // Makes the record that of a new launch, which is what --from-start does.
 void begin_new_launch(Record& record, std::uint32_t fresh_starts);

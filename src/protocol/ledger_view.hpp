@@ -43,6 +43,7 @@ class LedgerView {
   // This comes from the last status that was read, whichever coordinator wrote it.
   const CheckpointHistory& checkpoint_history() const { return checkpoint_history_; }
   const std::vector<MachineId>& silent_machines() const { return silent_machines_; }
+  std::optional<Duration> under_way_at() const { return under_way_at_; }
   // When the last status was written, if that was before this process began. Any node that had
   // reached the ledger since would have taken over, and written another.
   std::optional<Time> deserted_since() const;
@@ -87,6 +88,7 @@ class LedgerView {
   Duration status_stalled_for_{};
   CheckpointHistory checkpoint_history_;
   std::vector<MachineId> silent_machines_;
+  std::optional<Duration> under_way_at_;
   Time started_at_{};  // on the host's clock, which also runs while this process is stopped
   std::optional<Duration> first_written_at_;  // of the statuses that were read
   Duration last_written_at_{};

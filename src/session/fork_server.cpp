@@ -25,7 +25,7 @@ void become(const Program& program, const Task& task) {
   setenv(handover_variable, task.handover.c_str(), 1);
   setenv(objects::server_of_client_variable, task.object_server.c_str(), 1);
   umask(task.umask);
-  setenv("PYTHONHASHSEED", "0", /*replace=*/0);  // All machines must agree on a string's hash().
+  setenv(hash_seed_variable, program.hash_seed.c_str(), 1);
   setenv("PWD", program.cwd.c_str(), 1);
   std::vector<std::string> words = program.command;
   std::vector<char*> argv(words.size() + 1);
@@ -43,7 +43,8 @@ std::optional<int> reap(pid_t child) {
   return WIFEXITED(status) ? WEXITSTATUS(status) : 128 + WTERMSIG(status);
 }
 
-ForkServer::ForkServer(const JobRequest& request, const Task& first) : key_(request.server_key) {
+ForkServer::ForkServer(const JobRequest& request, const Task& first)
+    : key_(request.server_key), hash_seed_(request.hash_seed) {
   Fd theirs;
   std::tie(socket_, theirs) = socket_pair(SOCK_SEQPACKET);
   server_ = spawn({theirs.get()}, [&] {
@@ -61,7 +62,7 @@ ForkServer::~ForkServer() {
 
 bool ForkServer::serves(const JobRequest& request) {
   if (!server_status_) server_status_ = reap(server_);
-  return !server_status_ && request.server_key == key_;
+  return !server_status_ && request.server_key == key_ && request.hash_seed == hash_seed_;
 }
 
 void ForkServer::start(const Task& task) {

@@ -40,6 +40,7 @@ class ForkServer {
 
  private:
   std::string key_;
+  std::string hash_seed_;
   Fd socket_;
   pid_t server_ = 0;
   pid_t child_ = 0;

@@ -167,9 +167,12 @@ std::uint32_t own_umask() {
 
 detail::PoolOutcome run_in(const std::string& cwd, const PoolDir& pool,
                            const detail::PoolJob& job) {
-  const JobRequest request{{job.executable, job.command, cwd}, job.server_key,
-                           pool.resources().machines,          random_number(),
-                           objects::name_of_server(),          own_umask()};
+  const JobRequest request{{job.executable, job.command, cwd, program_of({}).hash_seed},
+                           job.server_key,
+                           pool.resources().machines,
+                           random_number(),
+                           objects::name_of_server(),
+                           own_umask()};
   Submission submission(pool, request, job.payload);
   submission.await(job.on_progress);
   return submission.outcome();

@@ -15,7 +15,7 @@ constexpr RunId run{7};
 Record placed() {
   Record record{.version = 2, .fingerprint = fingerprint, .view = std::make_shared<View>()};
   record.run = run;
-  record.launch = first_launch;
+  record.launch = LaunchId();
   return record;
 }
 
@@ -44,7 +44,7 @@ Record started_over(Record record) {
 // A machine that has seen all of that history, and is resumed now.
 LaunchFacts resume_after(const Record& record) {
   return {.fingerprint = fingerprint,
-          .ticket = draw_ticket(&record),
+          .ticket = draw_ticket({.record = &record}),
           .is_resume = true,
           .is_node = true,
           .record = record,
@@ -83,7 +83,7 @@ TEST(Resuming, SavedWorkGoesOnlyToItsOwnLaunchOrToOneThatIsTrusted) {
       EXPECT_EQ(course_if([](auto& facts) { facts.is_resume = false; }), row.of_same_command);
       EXPECT_EQ(course_if([](auto& facts) { facts.from_start = true; }), row.of_stranger);
       for (const Ticket& ticket :
-           {Ticket(), draw_ticket_on_word(&row.record), Ticket{LaunchId(9), 0, true}}) {
+           {Ticket(), draw_ticket_on_word({.record = &row.record}), Ticket{LaunchId(9), 0, true}}) {
         EXPECT_EQ(course_if([&](auto& facts) { facts.ticket = ticket; }), row.of_trusted);
         const auto edit_script = [&](LaunchFacts& facts) {
           facts.ticket = ticket;

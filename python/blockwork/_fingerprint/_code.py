@@ -106,6 +106,8 @@ def imports_of(function: Any) -> Iterator[str]:
             with contextlib.suppress(ImportError, TypeError):  # it will fail too
                 name = importlib.util.resolve_name("." * level.argval + step.argval, package)
                 yield from (name.rsplit(".", depth)[0] for depth in range(name.count(".") + 1))
+    yield from (given.argval for step, given in zip(steps, steps[1:]) if step.argval in ("import_module", "__import__")
+                and given.opname == "LOAD_CONST" and type(given.argval) is str and given.argval[:1].isidentifier())
 
 
 def installed_package(file: str) -> tuple[str, str] | None:

@@ -616,7 +616,7 @@ class Digest:
         if "scipy.UnivariateSpline" in kinds:  # and this one's a workspace that is not all set
             return [value.get_knots(), value.get_coeffs(), value.ext]
         if isinstance(value, (property, staticmethod, classmethod)):
-            return [value.fget if isinstance(value, property) else value.__func__]
+            return [value.fget, value.fset, value.fdel] if isinstance(value, property) else [value.__func__]
         if not is_analysts(type(value).__module__) and "__wrapped__" in getattr(value, "__dict__", ()) and (
                 not isinstance(value, functools.partial)):
             return self._parts_of_wrapper(value, kinds)

@@ -51,14 +51,14 @@ def _hash_of_this_package() -> str:
     return _code.hash_of_files(sorted(Path(__file__).parents[1].rglob("*.py")))
 
 
-def hash_of_code() -> str:
-    return _hash_of_this_package() + _code.hash_of_files(_code_files())
+def _own_extensions() -> list[Path]:
+    """The analyst's compiled modules, wherever they lie. A digest knows their functions only by name."""
+    return [Path(file) for name, module in sorted(sys.modules.copy().items()) if type(module) is type(sys)
+            and str(file := vars(module).get("__file__", "")).endswith(".so") and _code.is_analysts(name)]
 
 
-def seed_of_hash(named_by_callbacks: Iterable[Any]) -> int | None:
-    """Each interpreter has its own `hash` of a string, so a job that calls that can be resumed only
-    under the same PYTHONHASHSEED."""
-    return hash("blockwork") if any(value is hash for value in named_by_callbacks) else None
+def hash_of_code(runs_own_code: bool) -> str:
+    return _hash_of_this_package() + _code.hash_of_files([*_code_files(), *(_own_extensions() if runs_own_code else ())])
 
 
 def age_of_process_seconds() -> float:
@@ -117,6 +117,8 @@ def paths_of_leaf(lazy: Any) -> Iterator[str]:
     elif arguments := getattr(getattr(getattr(lazy, "datastore", None), "_manager", None), "_args", None):
         if isinstance(file := getattr(arguments[0], "raw", arguments[0]), io.FileIO) and not file.closed:
             yield from filter(os.path.isfile, [os.readlink(f"/proc/self/fd/{file.fileno()}")])
+        elif isinstance(file, (str, os.PathLike)) and os.path.isfile(file):  # as under the engine `scipy`
+            yield os.fspath(file)
 
 
 def paths_of(source: Any) -> set[str]:

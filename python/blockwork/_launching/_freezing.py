@@ -6,7 +6,6 @@ import importlib
 import inspect
 import io
 import pickle
-import random
 import sys
 from collections.abc import Collection, Iterable
 from typing import Any
@@ -18,12 +17,15 @@ from .. import _engine
 from .._errors import BadInput
 from .._fingerprint._code import imports_of, is_analysts
 from .._fingerprint._digest import Digest
+from .._fingerprint._orders import InOrder, Orders, in_order
 from .._plans._block import Answer, Merged
 from .._plans._grid import Grid
 from .._reading._datasets import Dataset, Variable
 from .._reading._xarray import _NETCDF
 from .._workers._random import _generator_behind, _seeder_of
 from ._held_files import HeldByXarray, recipe_of_map
+from ._loaded_code import LoadedCode
+from ._settings import Settings
 
 
 def _handle(kind: type, attributes: dict[str, Any]) -> Any:
@@ -101,12 +103,39 @@ class Freezer(cloudpickle.Pickler):
                 _seeder_of(generator)
 
 
+class FreezerOfOrders(Freezer):
+    """It keeps the order of some sets. Pickle asks no reducer about a set, and this way costs a call for each value."""
+
+    def __init__(self, job: Any, orders: Orders) -> None:
+        super().__init__(job)
+        self._sets = {id(one): (number, set if isinstance(one, set) else frozenset, list(one))
+                      for number, (_, one) in enumerate(orders.sets)}
+
+    def persistent_id(self, value: Any) -> Any:
+        return self._sets.get(id(value))
+
+
+class Thawer(pickle.Unpickler):
+    def __init__(self, file: io.BytesIO) -> None:
+        super().__init__(file)
+        self._sets: dict[int, Any] = {}
+
+    def persistent_load(self, sent: Any) -> Any:
+        number, kind, members = sent
+        if number not in self._sets:
+            self._sets[number] = in_order(kind, members)
+        return self._sets[number]
+
+
 def frozen(value: Any) -> bytes:
     (freezer := Freezer()).dump(value)
     return freezer.file.getvalue()
 
 
 class _DigestOfThawed(Digest):
+    def _parts(self, value: Any) -> Iterable[Any]:
+        return super()._parts(set(value) if issubclass(type(value), InOrder) else value)
+
     def _parts_of_code(self, value: Any) -> Iterable[Any]:
         """Cloudpickle keeps the attributes of a class, but not their order, its slots or a metaclass's own."""
         if not (isinstance(value, type) and is_analysts(value.__module__)):
@@ -117,10 +146,15 @@ class _DigestOfThawed(Digest):
         return [bases, sorted(kept, key=lambda one: one.name)]
 
 
+def _digest_of_thawed(value: Any) -> str:
+    return _DigestOfThawed().of(value)
+
+
 class Fingerprint:
     """Of what may change on the way: each machine imports the analyst's modules, and opens the files, afresh."""
 
-    def __init__(self, freezer: Freezer, left_out: Collection[str], steps: Any) -> None:
+    def __init__(self, freezer: Freezer, left_out: Collection[str], steps: Any, roots: list[Any],
+                 orders: Orders) -> None:
         self._parts, self._left_out = [*freezer.code, *freezer.opened], {*left_out, "open"}
         self._hash = (digest := _DigestOfThawed(self._left_out)).of(self._parts, steps)
         self._imports = sorted({name for code in digest.code if inspect.isfunction(code) and _is_analysts_code(code)
@@ -128,22 +162,35 @@ class Fingerprint:
         self._imports += sorted(freezer.libraries)  # or a closure of theirs would pass for the analyst's
         sent = set(map(id, freezer.code))
         self._names = {name: one for name, one in vars(sys.modules["__main__"]).items() if id(one) in sent}
-        self._generators = np.random.get_bit_generator(), random.getstate()
+        self._settings, self._code = Settings(), LoadedCode()
+        self._orders = orders.digests(_digest_of_thawed)
+        self._roots = roots if self._orders else []
+        walked = {id(one) for _, one in orders.sets}
+        self._sets_of_modules = [
+            (module, name, one) for module in (list(sys.modules) if walked else ()) if is_analysts(module)
+            for name, one in getattr(sys.modules[module], "__dict__", {}).items() if id(one) in walked]
         self._files = HeldByXarray(freezer.in_netcdf)
 
     def check(self, steps: Any) -> None:
-        """On a machine, which it first gives the imports, names and shared generators that the client had."""
+        """On a machine, which it first gives the imports, names, orders and settings that the client had."""
         for name in self._imports:
             importlib.import_module(name)
         vars(sys.modules["__main__"]).update(self._names)  # Workers pickle the class of a state by its name.
-        np.random.set_bit_generator(self._generators[0])
-        random.setstate(self._generators[1])
+        for module, name, one in self._sets_of_modules:
+            if type(fresh := getattr(sys.modules.get(module), name, None)) in (set, frozenset) and fresh == one:
+                setattr(sys.modules[module], name, one)
+        self._settings.apply()
+        self._code.check()
         self._files.hold()
         if _DigestOfThawed(self._left_out).of(self._parts, steps) != self._hash:
             raise BadInput("the job is another one on the pool's machines, which import your modules and open your "
                            "files afresh. If you have edited one of those, reload it or open it again. If you have "
                            "set a variable inside a module, pass its value to your function instead. If you have "
                            "changed an array since you gave it to a step, give the step a copy")
+        here = Orders(self._roots, self._left_out).digests(_digest_of_thawed) if self._orders else {}
+        if others := [words for words, digest in self._orders.items() if here.get(words) != digest]:
+            raise BadInput(f"the job can see {' and '.join(others)}, which is another on the pool's machines. Use "
+                           "sorted() and zlib.crc32(), or run this job here, with pool=False")
 
 
 def thaw(unpickler: pickle.Unpickler) -> Any:

@@ -5,9 +5,10 @@ So the client makes sure that the name still leads to its file, and each machine
 
 import contextlib
 import functools
+import io
 import mmap
 import os
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from typing import Any
 
 import numpy as np
@@ -21,7 +22,7 @@ from .._reading._replaced import OPEN_AGAIN, ReplacementCheck, is_held_open
 from .._reading._xarray import path_of
 
 
-def _version(path: str, is_written: bool = False) -> Any:
+def version(path: str, is_written: bool = False) -> Any:
     """Some file systems give a file another inode on each host, but the time of one that is written says nothing."""
     about = os.stat(path)
     return about.st_ino if is_written else (about.st_size, about.st_mtime_ns, about.st_ctime_ns)
@@ -32,21 +33,24 @@ def _replaced(path: str, remedy: str = "map it again") -> BadInput:
                     f"one: {remedy}")
 
 
-def _is_mapped_at(address: int, path: str) -> bool:
-    """Either sign will do, since an overlay shows another inode here, and a hard link another name."""
+def mappings() -> Iterator[tuple[range, int, str]]:
+    """The addresses, the inode and the name of each file that this process has mapped."""
     with open("/proc/self/maps", "rb") as maps:
         for line in maps:
             addresses, _, _, _, inode, *name = line.rstrip(b"\n").split(maxsplit=5)
-            first, end = (int(one, 16) for one in addresses.split(b"-"))
-            if first <= address < end:
-                return os.path.exists(path) and (
-                    int(inode) == os.stat(path).st_ino or name == [os.fsencode(os.path.realpath(path))])
-    return False
+            if name:
+                yield range(*(int(one, 16) for one in addresses.split(b"-"))), int(inode), os.fsdecode(name[0])
 
 
-def _mapped(file: tuple, version: Any, shape: tuple, dtype: np.dtype, offset: int, strides: tuple) -> np.memmap:
+def _is_mapped_at(address: int, path: str) -> bool:
+    """Either sign will do, since an overlay shows another inode here, and a hard link another name."""
+    return os.path.exists(path) and any(inode == os.stat(path).st_ino or name == os.path.realpath(path)
+                                        for addresses, inode, name in mappings() if address in addresses)
+
+
+def _mapped(file: tuple, held: Any, shape: tuple, dtype: np.dtype, offset: int, strides: tuple) -> np.memmap:
     def check() -> None:
-        if _version(file[0], is_written=file[2] != "r") != version:
+        if version(file[0], is_written=file[2] != "r") != held:
             raise _replaced(file[0])
 
     check()  # NumPy would lengthen a file that is too short.
@@ -67,16 +71,25 @@ def recipe_of_map(view: np.memmap) -> Any:
     if not _is_mapped_at(whole.ctypes.data, whole.filename):
         raise _replaced(whole.filename)
     file = whole.filename, "u1", "r" if whole.mode == "r" else "r+", whole.offset, whole.nbytes
-    return _mapped, (file, _version(whole.filename, is_written=whole.mode != "r"), view.shape, view.dtype,
+    return _mapped, (file, version(whole.filename, is_written=whole.mode != "r"), view.shape, view.dtype,
                      view.ctypes.data - whole.ctypes.data, view.strides)
+
+
+def _paths_of_held(leaf: Any) -> list[str]:
+    """A file that was given to xarray as an open one has no path once it is replaced, but is sent by its name."""
+    given = leaf.datastore._manager._args[0]
+    paths, file = list(paths_of_leaf(leaf)), getattr(given, "raw", given)
+    if isinstance(file, io.FileIO) and isinstance(file.name, str) and paths != [os.path.realpath(file.name)]:
+        raise _replaced(file.name, OPEN_AGAIN)
+    return paths
 
 
 class HeldByXarray:
     """The local NetCDF files that the client has open beneath some of xarray's arrays."""
 
     def __init__(self, leaves: Iterable[Any]) -> None:
-        self._held = [(leaf, path, _version(path)) for leaf in filter(is_held_open, leaves)
-                      for path in paths_of_leaf(leaf)]
+        self._held = [(leaf, path, version(path)) for leaf in filter(is_held_open, leaves)
+                      for path in _paths_of_held(leaf)]
         check, inspected = ReplacementCheck(), functools.cache(lambda path: _engine.Dataset([path]).files()[0])
         for leaf, path, _ in self._held:
             if is_old(path):
@@ -90,7 +103,7 @@ class HeldByXarray:
 
     def hold(self) -> None:
         """On a machine, which from then on notices a replacement as any script does."""
-        for leaf, path, version in self._held:
+        for leaf, path, held in self._held:
             leaf.datastore._manager.acquire()
-            if _version(path) != version:
+            if version(path) != held:
                 raise _replaced(path, OPEN_AGAIN)

@@ -13,6 +13,7 @@ from typing import Any, TypeVar
 from .. import _engine
 from .._errors import BadInput, JobFailed
 from .._fingerprint import _identity
+from .._fingerprint._orders import Orders
 from . import _notebook, _options
 
 Function = TypeVar("Function", bound=Callable[..., Any])
@@ -89,9 +90,11 @@ def _key_of_server() -> str:
 
 
 def _payload(task: Any, job: Any, is_self_contained: bool) -> bytes:
-    from ._freezing import Fingerprint, Freezer  # cloudpickle is imported only when it is needed
+    from ._freezing import Fingerprint, Freezer, FreezerOfOrders  # cloudpickle is imported only when it is needed
 
-    freezer = Freezer(job)
+    left_out = job._left_out if job else ()
+    orders = Orders(roots := [task, job and job._variables.callbacks], left_out)
+    freezer = FreezerOfOrders(job, orders) if orders.sets else Freezer(job)
     freezer.file.write(" ".join(sys.modules.keys() & PRELOADED).encode() + b"\n")
     freezer.dump((_search_path(), os.getcwd(), sys.argv if _options._is_script() else [""],
                   time.time() - _identity.age_of_process_seconds()))
@@ -104,7 +107,7 @@ def _payload(task: Any, job: Any, is_self_contained: bool) -> bytes:
         raise BadInput(f"`{freezer.code[0].__name__}` is your own code, and a pool's machines do not see what this "
                        "process has set in a package or in its environment. If the job takes nothing from there, say "
                        f"so with {'self_contained=True' if job is None else 'job.self_contained()'}")
-    freezer.dump(Fingerprint(freezer, job._left_out if job else (), job and (job._calls, job._identity)))
+    freezer.dump(Fingerprint(freezer, left_out, job and (job._calls, job._identity), roots, orders))
     freezer.advance_generators()
     freezer.file.write(hashlib.sha256(freezer.file.getbuffer()).digest())
     return freezer.file.getvalue()

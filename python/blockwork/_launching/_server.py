@@ -49,7 +49,7 @@ def _run(payload: Path) -> Any:
     if hashlib.sha256(memoryview(contents)[:-32]).digest() != contents[-32:]:
         raise JobFailed(f"{payload.resolve()} is damaged; submit the job again")
     (file := io.BytesIO(contents)).readline()
-    unpickler = pickle.Unpickler(file)
+    unpickler = _freezing.Thawer(file)
     sys.path[:], directory, sys.argv, _identity.start_of_client = unpickler.load()
     importlib.invalidate_caches()
     try:

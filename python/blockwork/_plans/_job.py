@@ -19,7 +19,8 @@ from ._algorithm_steps import AlgorithmSteps
 from .._fingerprint._arguments import describes_its_steps
 from ._block import Answer, Merged, Outbox, PlanContext, RoutedOutbox, takes_block, with_block
 from .._reading._description import Adjacency
-from .._fingerprint._digest import Digest, as_input
+from .._fingerprint._digest import Digest, as_input, digest_of
+from .._fingerprint._orders import Orders
 from .._reading._dimensions import joined_lessons, names_of
 from .._errors import BadInput, warn
 from ._grid import Grid, Neighbors, Windows, neighbors_named
@@ -476,7 +477,7 @@ class Job(StatisticsSteps, OutputSteps, AlgorithmSteps, SlidingSteps):
         job_input = JobInput(self.grid, inputs, reachable, self._loaded, digest, self._left_out, self._is_rereadable)
         rereadable, stamps = job_input.rereadable, job_input.stamps
         loose_values = self._loose_digest(inputs, named, digest, rereadable.paths())
-        is_closed = self._is_closed(inputs, digest)
+        is_closed, orders = self._is_closed(inputs, digest), self._orders()
         self._generators.find(reachable, self.grid.block_count)  # which draws from them
         if not loose_values and not self._is_rereadable and any(stamps):
             loose_values = (values,)  # without the files' versions, so that the engine can tell a restored one
@@ -488,10 +489,19 @@ class Job(StatisticsSteps, OutputSteps, AlgorithmSteps, SlidingSteps):
         self._compare_dimensions_in_last_step(reachable)
         with job_input:
             self._last_check.declare(self._plan, self.grid, job_input)
-            rest = _identity.hash_of_code(), job_input.identity, self._identity, _identity.seed_of_hash(named)
+            # The machines of one launch must agree on the orders. On one host, only a resume compares them.
+            rest = (_identity.hash_of_code(self._is_self_contained or not is_closed), job_input.identity,
+                    self._identity, _node.shared_name() and orders)
             identity = repr((values, stamps, rest))
             loose = loose_values and _engine.LooseIdentity(repr((loose_values, rest)), rereadable)
-            return self._launch(run_options, identity, loose, times, rereadable, is_closed, job_input, live, finish)
+            return self._launch(run_options, identity, loose, times, rereadable, is_closed, job_input, live, finish,
+                                orders)
+
+    def _orders(self) -> dict[str, str]:
+        orders = Orders(self._variables.callbacks, self._left_out)
+        if _node.shared_name() and _identity.start_of_client is None:
+            orders.refuse_addresses()
+        return orders.digests(digest_of)
 
     def _is_closed(self, inputs: list[Any], digest: Digest) -> bool:
         """Whether the fingerprint covers all that decides the answer, by proof or on the author's word."""
@@ -537,7 +547,7 @@ class Job(StatisticsSteps, OutputSteps, AlgorithmSteps, SlidingSteps):
 
     def _launch(self, run_options: Any, identity: str, loose: Any, times: Any, rereadable: Any,
                 is_closed: bool, job_input: JobInput, live: list[Any],
-                finish: Callable[[Result], None] | None) -> Result:
+                finish: Callable[[Result], None] | None, orders: dict[str, str]) -> Result:
         results = []
         of_result = repr((identity, times))  # the engine does not compare this job's input for a later one
         if self._useful_processes is not None:
@@ -566,7 +576,7 @@ class Job(StatisticsSteps, OutputSteps, AlgorithmSteps, SlidingSteps):
         with (_notebook.ProgressBar() as bar, concurrent.futures.ThreadPoolExecutor(1) as background):
             raw = self._plan.run(run_options, identity, rereadable, is_closed, start_worker, deliver,
                                  lambda: meanwhile and background.submit(meanwhile),
-                                 bar.show if _notebook.is_in_notebook() else None, loose)
+                                 bar.show if _notebook.is_in_notebook() else None, loose, orders)
         # What `finish` was given here may have been declared void meanwhile, and computed again.
         if results and results[-1]._result.has_values_of(raw):
             return results[-1]

@@ -107,7 +107,7 @@ std::optional<Record> admit_holders(const ClusterSnapshot& cluster, EpochChange 
   };
   if (std::ranges::equal(cluster.view.members, view.members, adds_no_node)) return std::nullopt;
   view.epoch = view.epoch + 1;
-  view.members_before_wait = digest_of_members(cluster.view);
+  view.has_only_holders = true;
 
   Record next = cluster.record;
   next.generation = next.generation + 1;

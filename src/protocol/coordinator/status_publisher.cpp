@@ -36,7 +36,9 @@ std::vector<LongCallback> describe(std::span<const LongCall> calls, const detail
 
 }  // namespace
 
-StatusPublisher::StatusPublisher(NodeHost& host, const Record& record) : host_(host) {
+StatusPublisher::StatusPublisher(NodeHost& host, const Record& record, Duration under_way_at)
+    : host_(host) {
+  status_.under_way_at = under_way_at;
   if (record.commit) status_.round = record.commit->round;
 }
 
@@ -81,7 +83,10 @@ void StatusPublisher::publish(const ClusterSnapshot& cluster, const Situation& s
              .grace = cluster.settings.timeouts.grace,
              .awaits_second_store = situation.awaits_second_store,
              .awaits_word = situation.awaits_word,
-             .lasting_trouble = situation.lasting_trouble};
+             .lasting_trouble = situation.lasting_trouble,
+             .under_way_at = status_.under_way_at};
+  if (state == JobState::running || state == JobState::paused)
+    status_.under_way_at = status_.written_at;
   if (situation.missing.empty()) status_.missing_logs.clear();
   if (state == JobState::running || state == JobState::recovering) {
     status_.waiting_for = standstill_.review(cluster, total, situation.demands);

@@ -26,7 +26,7 @@ class StatusPublisher {
     const Dealer* dealer = nullptr;
   };
 
-  StatusPublisher(NodeHost& host, const Record& record);
+  StatusPublisher(NodeHost& host, const Record& record, Duration under_way_at = {});
 
   // Writes at once if the job's state or epoch has changed, and otherwise at regular intervals.
   void publish(const ClusterSnapshot& cluster, const Situation& situation);

@@ -16,15 +16,28 @@ class Launches : public Checker {
     if (!world_.hardware.draws_tickets || !view.started()) return;
     if (before != nullptr && before->view->epoch == view.epoch) return;
     if (!first_began_at_) first_began_at_ = world_.now();
+    if (before != nullptr &&
+        !std::ranges::equal(before->view->members, view.members, {}, instance_of, instance_of))
+      went_on_at_.insert(world_.now());
     const bool begins_anew = !after.commit && view.rolled_back == view.epoch;
     if (begins_anew) {
       began_at_ = world_.now();
       is_of_first_launch_.reset();
+      start_of_late_launch_.reset();
     }
     for (const Placement::Range& range : view.placement.ranges) {
       may_work(process_of(view.member(range.worker.machine)));
     }
     is_first_since_[world_.now()] = is_of_first_launch_.value_or(true);
+  }
+
+  static NodeInstanceId instance_of(const Member& member) { return member.node.instance; }
+
+  void on_status(const CoordinatorStatus& status) override {
+    const Record* const record = world_.ledger.record();
+    if (world_.hardware.draws_tickets && record != nullptr && status.epoch == record->view->epoch &&
+        (status.state == JobState::running || status.state == JobState::paused))
+      went_on_at_.insert(world_.now());
   }
 
   // The placement of a job that slides does not say who works.
@@ -40,6 +53,13 @@ class Launches : public Checker {
     const bool is_first = is_of_first_launch(node);
     expect(std::exchange(is_of_first_launch_, is_first).value_or(is_first) == is_first,
            "{} shares the work with a process of another launch", node.name);
+    if (is_first || node.has_word) return;
+    if (!start_of_late_launch_) start_of_late_launch_ = node.booted;
+    const auto between = went_on_at_.upper_bound(std::min(*start_of_late_launch_, node.booted));
+    expect(
+        between == went_on_at_.end() || *between >= std::max(*start_of_late_launch_, node.booted),
+        "{} shares the work with a process that was started at another stage of the job",
+        node.name);
   }
 
   // A process with the word is like those whose work there was when it started.
@@ -70,7 +90,9 @@ class Launches : public Checker {
   std::optional<Time> first_began_at_;
   Time began_at_{};  // when the input was last loaded for all blocks
   std::optional<bool> is_of_first_launch_;
-  std::map<Time, bool> is_first_since_;  // whose the work was, from each epoch on
+  std::optional<Time> start_of_late_launch_;  // of one of its processes, if it has the work
+  std::set<Time> went_on_at_;                 // when the job admitted a process, ran, or was paused
+  std::map<Time, bool> is_first_since_;       // whose the work was, from each epoch on
 };
 
 }  // namespace

@@ -8,10 +8,16 @@
 namespace bw::sim {
 namespace {
 
-Ticket ticket_for(World& world, bool has_word) {
+// One in four of the machines that come late has not mounted the ledger yet, and so finds an empty
+// folder, in which it is the first. That takes nothing from the random numbers of the run.
+Ticket ticket_for(World& world, NodeInstanceId instance, bool has_word) {
   if (!world.hardware.draws_tickets) return {};
   const Record* record = world.ledger.record();
-  return has_word ? draw_ticket_on_word(record) : draw_ticket(record);
+  const std::optional<CoordinatorStatus>& status = world.ledger.coordinator_status();
+  const LedgerAtCommand ledger{.record = record, .status = status ? &*status : nullptr};
+  if (has_word) return draw_ticket_on_word(ledger);
+  const bool is_unmounted = record != nullptr && record->launch && instance.value % 4 == 1;
+  return draw_ticket(is_unmounted ? LedgerAtCommand{LaunchId(instance.value)} : ledger);
 }
 
 }  // namespace
@@ -21,7 +27,7 @@ NodeProcess::NodeProcess(World& world, Machine& machine, NodeInfo info)
       info(std::move(info)),
       booted(world.now()),
       has_word(std::exchange(machine.is_given_word, false)),
-      ticket(ticket_for(world, has_word)),
+      ticket(ticket_for(world, this->info.instance, has_word)),
       world_(world),
       ledger_(world, *this),
       writer_(world, machine, this->info, [this](const Address& node, NodeMessage message) {

@@ -1,0 +1,17 @@
+# A set of strings that a callback makes itself has another order on a pool, and in a resume
+
+Group: identity. Kind: unnoticed change. Rank: 3. State: open.
+
+**Found by.** Fixing [the same for sets that callbacks name](../orders-of-sets.md).
+
+**How it shows.** A callback weighs each name in `set(text.split())` by its place in that set. The script was started without `PYTHONHASHSEED`. A pool then gives another sum than the script's own host, and a resume mixes two, with status 0.
+
+**Cause.** Python draws the secret of its hashes from the system, and no later interpreter can be given it. The set exists only while the callback runs, so nothing can compare its order beforehand.
+
+**Attempts.** It is fixed if the script was started with any number in `PYTHONHASHSEED`, since pools and resumes now take that over. Nodes and Slurm always had one seed.
+We considered refusing each job whose code makes a set and walks over it. But code does not show what a set will hold, so that would refuse `for label in set(labels)`, which is ordinary and right.
+To copy the secret into another interpreter takes a preloaded library that answers `getrandom`, and such hooks [were removed](../after-the-watchers.md).
+
+**To avoid it.** Use `sorted`, or start the script with `PYTHONHASHSEED=0`.
+
+**Test.** `test_one_answer.py::test_so_does_a_set_that_a_callback_makes_under_no_seed`, which is expected to fail.

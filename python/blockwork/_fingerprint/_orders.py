@@ -1,0 +1,206 @@
+"""What a job's callbacks can see of the choices that each interpreter makes by chance.
+
+Those are `hash` of a string, and the order of a set. The digest leaves them out, since most jobs only ask whether
+something is in a set. But a callback that walks over one fills its state in that order, and the script reads the
+result in its own. See journal/orders-of-sets.md.
+"""
+
+import collections
+import dis
+import enum
+import functools
+import inspect
+import numbers
+import sys
+import types
+from collections.abc import Callable, Container, Iterable, Iterator
+from typing import Any
+
+import numpy as np
+
+from ._code import imports_of, instructions, is_analysts, variables_of
+from ._digest import is_gone
+from ._variables import referents
+from .._errors import BadInput
+
+
+class _Use(enum.IntEnum):
+    BLIND = 0  # the order plays no part
+    WALKS = 1  # it may see the order of this set
+    DERIVES = 2  # it may see that of a set which it makes from this one, and which the hashes decide
+
+
+_BLIND_FUNCTIONS = {"all", "any", "bool", "isinstance", "len", "max", "min", "sorted"}
+_BLIND_METHODS = {"__contains__", "add", "discard", "isdisjoint", "issubset", "issuperset"}
+_MAKERS = {"difference", "frozenset", "intersection", "set", "symmetric_difference", "union"}
+_HOLDERS = (dict, list, tuple, set, frozenset, collections.deque, functools.partial, property, staticmethod,
+            classmethod, type, types.FunctionType, types.MethodType, types.MappingProxyType, types.SimpleNamespace)
+
+
+def _span(step: dis.Instruction) -> tuple[tuple[int, int], tuple[int, int]]:
+    line, last_line, column, last_column = (one or 0 for one in step.positions or (0,) * 4)
+    return (line, column), (last_line, last_column)
+
+
+def _use_at(steps: list[dis.Instruction], at: int, is_derived: bool = False) -> _Use:
+    """Of the set that this instruction gives. It is taken by the next one whose source text encloses its own."""
+    seen, (first, last) = _Use.DERIVES if is_derived else _Use.WALKS, _span(steps[at])
+    if steps[at + 1].opname.startswith(("POP_JUMP", "TO_BOOL", "UNARY_NOT", "POP_TOP")):
+        return _Use.BLIND
+    outer = next((later for later in range(at + 1, len(steps)) if (span := _span(steps[later])) != (first, last) and (
+        span[0] <= first and last <= span[1])), None)
+    if outer is None or steps[at + 1].opname.startswith(("STORE_", "GET_ITER")):
+        return seen
+    taker, start = steps[outer], _span(steps[outer])[0]
+    if taker.opname in ("CONTAINS_OP", "COMPARE_OP", "IS_OP"):
+        return _Use.BLIND
+    if taker.opname in ("LOAD_ATTR", "LOAD_METHOD"):
+        return _Use.BLIND if taker.argval in _BLIND_METHODS else _use_at(steps, outer, True)
+    if taker.opname == "BINARY_OP":
+        return _use_at(steps, outer, True)
+    if taker.opname not in ("PRECALL", "CALL"):  # With `key=`, even `sorted` shows the order of ties.
+        return seen
+    callee = [step.argval for step in steps[:at] if step.opcode in dis.hasname and _span(step)[0] == start][-1:]
+    if start == first or _MAKERS.intersection(callee):
+        return _use_at(steps, outer + (taker.opname == "PRECALL"), True)
+    return _Use.BLIND if (_BLIND_FUNCTIONS | _BLIND_METHODS).intersection(callee) else seen
+
+
+@functools.lru_cache(maxsize=1024)
+def _use_of(name: str, code: types.CodeType) -> _Use:
+    """The most that a function may see of a set, which is in a variable or an attribute of that name."""
+    steps = [step for step in instructions(code) if step.opname != "EXTENDED_ARG"]
+    uses = [_Use.BLIND]
+    for at, step in enumerate(steps):
+        is_for_closure = step.opname == "LOAD_CLOSURE" or (
+            step.opname.startswith("LOAD_FAST") and name in code.co_freevars + code.co_cellvars)
+        if step.opname.startswith(("LOAD_", "IMPORT_FROM")) and step.argval == name and not is_for_closure:
+            store = steps[at + 2 if steps[at + 1].opname.startswith("LOAD_FAST") else at + 1]  # as in `self.a = a`
+            keeps_its_name = store.opname.startswith("STORE_") and store.argval == name
+            uses.append(_Use.BLIND if keeps_its_name else _use_at(steps, at))
+        elif "LOAD_FAST" in step.opname and type(step.argval) is tuple and name in step.argval:
+            uses.append(_Use.BLIND if steps[at + 1].opname == "CONTAINS_OP" else _Use.WALKS)
+    return max(uses)
+
+
+def _is_own_function(value: Any) -> bool:
+    return inspect.isfunction(value) and is_analysts(value.__globals__.get("__name__", ""))
+
+
+def _is_generated(code: types.CodeType) -> bool:
+    """As the methods of a dataclass are, which name all of its fields."""
+    return code.co_filename == "<string>" and code.co_qualname.startswith("__create_fn__")
+
+
+def _named_parts(value: Any) -> Iterator[tuple[str, Any]]:
+    """What code can take from it by a name."""
+    if _is_own_function(value):
+        code, named = value.__code__, [(name, one) for name, _, one in variables_of(value)]
+        yield from (pair for pair in named if pair[1] is not hash or code.co_name != "__hash__")
+        yield from zip(code.co_varnames[:code.co_argcount][::-1], (value.__defaults__ or ())[::-1])
+        yield from {**(value.__kwdefaults__ or {}), **vars(value)}.items()
+        words = {step.argval for step in instructions(code) if step.opcode in dis.hasname}
+        modules = [*(one for _, one in named), *map(sys.modules.get, imports_of(value))]
+        for module in (modules := [one for one in modules if type(one) is types.ModuleType]):  # which grows
+            for name in sorted(words & vars(module).keys()) if is_analysts(module.__name__) else ():
+                yield name, (member := vars(module)[name])
+                modules += [member] if type(member) is types.ModuleType and member not in modules else []
+    elif is_analysts(str((value if isinstance(value, type) else type(value)).__module__)) or (
+            type(value).__name__.endswith("Namespace")):
+        yield from getattr(value, "__dict__", {}).items()
+        yield from ((name, getattr(value, name, None)) for base in type(value).__mro__ if "__slots__" in vars(base)
+                    for name, slot in vars(base).items() if inspect.ismemberdescriptor(slot))
+
+
+def _parts(value: Any) -> list[tuple[str, Any]]:
+    """Each with its name, if it has one. The sets that a library keeps are its own affair."""
+    if not (issubclass(kind := type(value), _HOLDERS) or is_analysts(str(kind.__module__))
+            or kind.__name__ == "Namespace"):
+        return [("", inspect.getattr_static(value, "__wrapped__", None))] if callable(value) else []
+    named = list(_named_parts(value))
+    covered = {id(getattr(value, "__dict__", None)), *(id(one) for _, one in named)}
+    if kind is types.FunctionType:
+        return named if _is_own_function(value) else [("", one) for one in referents(value) if callable(one)]
+    return named + [("", one) for one in referents(value)
+                    if type(one) not in (int, float, str, bytes) and id(one) not in covered]
+
+
+def _leaves(members: Iterable[Any]) -> Iterator[Any]:
+    for one in members:
+        yield from _leaves(one) if isinstance(one, (tuple, frozenset)) else [one]
+
+
+class Orders:
+    """Finds the sets, among all that `roots` can reach, whose order the analyst's code may see.
+
+    Attributes:
+        sets: each of those, with the words by which a message names its order.
+    """
+
+    def __init__(self, roots: Iterable[Any], left_out: Container[str] = ()) -> None:
+        found, names = [list(roots)], collections.defaultdict[int, set[str]](set)
+        for value in found:  # which grows
+            for name, one in _parts(value):
+                if name not in left_out and not is_gone(one):
+                    found += [] if id(one) in names else [one]
+                    names[id(one)].add(name)
+        codes = {one.__code__ for one in found if _is_own_function(one) and not _is_generated(one.__code__)}
+        self.sets: list[tuple[str, Any]] = []
+        self._by_seed = ["`hash` of a string"] if id(hash) in names else []
+        for one in found:
+            if type(one) in (set, frozenset) or isinstance(one, InOrder):
+                self._add(one, max(names[id(one)]), max(
+                    (_use_of(name, code) for name in names[id(one)] - {""} for code in codes), default=_Use.BLIND),
+                    is_unnamed="" in names[id(one)])
+
+    def _add(self, members: Any, name: str, use: _Use, is_unnamed: bool) -> None:
+        if len(members) > 1 and (use or is_unnamed):
+            self.sets.append((f"the order of the set `{name}`" if name else "the order of a set", members))
+        if use is _Use.DERIVES and not all(isinstance(one, (numbers.Number, np.bool_)) for one in _leaves(members)):
+            self._by_seed.append(f"the order of a set that is made from `{name}`")
+
+    def digests(self, digest_of: Callable[[Any], str]) -> dict[str, str]:
+        """By the words for each. They are equal in two interpreters if callbacks see the same in both."""
+        found = collections.defaultdict(list, {words: [str(hash("blockwork"))] for words in self._by_seed})
+        for words, members in self.sets:
+            found[words].append(digest_of(list(members)))
+        return {words: " ".join(sorted(digests)) for words, digests in sorted(found.items())}
+
+    def refuse_addresses(self) -> None:
+        """For separate machines. They agree on `hash` of a string, but not on where an object lies in memory."""
+        for words, members in self.sets:
+            if any(type(one).__hash__ is object.__hash__ for one in _leaves(members)):
+                raise BadInput(f"the job's callbacks can see {words}, which differs from one machine to the next: "
+                               "make it a list")
+
+
+class InOrder:
+    """The base of a set that is walked in the order in which it was given its members. A pool's machines have these."""
+
+    def __new__(cls, members: Iterable[Any] = ()) -> Any:
+        order = dict.fromkeys(members)
+        self = cls.__bases__[1].__new__(cls, order)  # type: ignore[call-overload]
+        getattr(self, "update", len)(order)
+        self._order = order
+        return self
+
+    def __init__(self, members: Iterable[Any] = ()) -> None:
+        """That of `set` would empty it."""
+
+    def __iter__(self: Any) -> Iterator[Any]:
+        yield from filter(self.__contains__, self._order)
+        yield from (one for one in getattr(super(), "__iter__")() if one not in self._order)  # a callback has added
+
+    def __repr__(self: Any) -> str:
+        members = f"{{{repr(list(self))[1:-1]}}}" if self else ""
+        return members if members and isinstance(self, set) else f"{type(self).__name__}({members})"
+
+    def __reduce_ex__(self: Any, protocol: Any) -> tuple:
+        return in_order, (type(self).__bases__[1], list(self))
+
+
+_IN_ORDER = {kind: type(kind.__name__, (InOrder, kind), {}) for kind in (set, frozenset)}
+
+
+def in_order(kind: type, members: list[Any]) -> Any:
+    return _IN_ORDER[kind](members)

@@ -1,0 +1,243 @@
+"""One table of edits and settings. Each job gives one answer on its host, on a pool and in a resume, or is refused.
+
+A row defines `value()`, and has a function that makes its files for some gain. A refusal must name a remedy that works.
+"""
+
+import json
+import re
+import subprocess
+import sys
+
+import numpy as np
+import pytest
+import xarray as xr
+from harness import TIMEOUT_SECONDS, Jobs
+from pools import start_pool
+from stopped_job import Stopped, compiled, package
+
+EXTENSION = """#include <Python.h>
+static PyObject* gain(PyObject* self, PyObject* none) { return PyLong_FromLong(GAIN); }
+static PyMethodDef methods[] = {{"gain", gain, METH_NOARGS}, {0}};
+static PyModuleDef module = {PyModuleDef_HEAD_INIT, "physics", 0, -1, methods};
+PyMODINIT_FUNC PyInit_physics(void) { return PyModule_Create(&module); }
+"""
+SETTER = """
+FACTOR = GAIN
+class Settings:
+    scale = property(lambda self: self._scale)
+    @scale.setter
+    def scale(self, value): self._scale = value * FACTOR
+def gain():
+    (settings := Settings()).scale = 1
+    return settings.scale
+"""
+BY_TYPE = """
+import functools
+@functools.singledispatch
+def of(kind): return 0
+@of.register
+def _(kind: int): return GAIN
+def gain(): return of(0)
+"""
+ELSEWHERE = "sys.path.append('lib')\nimport physics\n"
+CALLS_IT = "value = lambda: physics.gain()"
+
+
+def module(source, path="lib/physics.py"):
+    return lambda gain: {path: source.replace("GAIN", str(gain))}
+
+
+def library(source, path):
+    import sysconfig
+
+    return lambda gain: {path: compiled(source, "-shared", f"-DGAIN={gain}", "-I" + sysconfig.get_path("include"))}
+
+
+def netcdf(engine):
+    def make(gain, path):
+        xr.DataArray(np.full((2, 4), float(gain)), name="u").to_netcdf(f"{path}.new", engine=engine)
+        path.with_suffix(".nc.new").rename(path)
+
+    return (f"import xarray\nu = xarray.open_dataset('u.nc', engine={engine!r}, cache=False).u\n"
+            "value = lambda: float(u[0, 0])", lambda gain: {"u.nc": lambda path: make(gain, path)})
+
+
+EDITS = {
+    "a module beside the script": ("import physics\n" + CALLS_IT, module("def gain(): return GAIN", "physics.py")),
+    "a constant": (ELSEWHERE + "value = lambda: physics.FACTOR", module("FACTOR = GAIN")),
+    "a setter": (ELSEWHERE + CALLS_IT, module(SETTER)),
+    "a function that is chosen by type": (ELSEWHERE + CALLS_IT, module(BY_TYPE)),
+    "a module that is imported by its name": (
+        ELSEWHERE + "value = lambda: importlib.import_module('physics').gain()", module("def gain(): return GAIN")),
+    "an extension": (ELSEWHERE + CALLS_IT, library(EXTENSION, "lib/physics.so")),
+    "a package that is installed again": (
+        "import physics\n" + CALLS_IT, lambda gain: package(f"def gain(): return {gain}")),
+    "a file under netCDF4": netcdf("netcdf4"),
+    "a file under SciPy": netcdf("scipy"),
+}
+
+NAMES = "set('u v w sst ssh salt rho mld ice oxygen'.split())"
+WEIGHED = "sum(i * ord(name[-1]) ** 2 for i, name in enumerate({}))"
+WALKS = f"names = {NAMES}\nvalue = lambda: " + WEIGHED.format("names")
+DERIVES = f"names = {NAMES}\nvalue = lambda: " + WEIGHED.format("names - {'w'}")
+MAKES = "value = lambda: " + WEIGHED.format(NAMES)
+HASHES = "value = lambda: hash('eddy') % 10 ** 9"
+SEED = {"$PYTHONHASHSEED": "42"}
+
+# Nothing is edited in these. The third part says where Python's own choice of a seed may have the job refused.
+SETTINGS = {
+    "a set that is only asked": (f"names = {NAMES}\nvalue = lambda: ('u' in names) + len(names - {{'v'}})", {}, ""),
+    "a sorted set": (f"names = {NAMES}\nvalue = lambda: " + WEIGHED.format("sorted(names | {'x'})"), {}, ""),
+    "a set in frozen settings": (
+        "import dataclasses\n@dataclasses.dataclass(frozen=True, slots=True)\nclass Settings:\n    names: frozenset\n"
+        f"value = lambda given=Settings(frozenset({NAMES})): int('u' in given.names)", {}, ""),
+    "a set of numbers": ("cells = set(range(99))\ncells -= set(range(99)) - {1, 8, 64, 17}\n"
+                         "value = lambda: sum(i * cell for i, cell in enumerate(cells))", {}, ""),
+    "a set under a seed": (WALKS, SEED, ""),
+    "a set that a callback makes under a seed": (MAKES, SEED, ""),
+    "hash under a seed": (HASHES, SEED, ""),
+    "a set": (WALKS, {}, "resume"),
+    "a set in a dict": (f"groups = dict(all={NAMES})\nvalue = lambda: " + WEIGHED.format("groups['all']"), {}, "resume"),
+    "a set in a module": (ELSEWHERE + "value = lambda: " + WEIGHED.format("physics.NAMES"),
+                          {"lib/physics.py": f"NAMES = {NAMES}"}, "resume"),
+    "a difference of sets": (DERIVES, {}, "pool resume"),
+    "hash": (HASHES, {}, "pool resume"),
+}
+
+# For each line that it is sent, it runs that, and then a job here and on the pool.
+CLIENT = """
+import importlib, json, sys
+import numpy as np, blockwork as bw
+{}
+
+def answer(pool):
+    job = bw.Job(blocks=2)
+    job.self_contained()
+    job.load(lambda: 11. * value(), rereadable=True)
+    total = job.merge(float, max)
+    try:
+        return job.run(pool=pool, processes=1).get(total)
+    except bw.BadInput as refusal:
+        return str(refusal)
+
+print(flush=True)
+for line in sys.stdin:
+    exec(line)
+    print(json.dumps([11. * value(), answer(False), answer(sys.argv[1])]), flush=True)
+"""
+
+
+@pytest.fixture(scope="module")
+def pool(tmp_path_factory):
+    jobs = Jobs(tmp_path_factory.mktemp("pool"))
+    yield start_pool(jobs, 2).dir
+    jobs.end_all()
+
+
+@pytest.fixture
+def start_client(pool):
+    clients = []
+
+    def start(job, definitions):
+        job.change({"client.py": CLIENT.format(definitions)})
+        clients.append(client := subprocess.Popen([sys.executable, "client.py", pool], cwd=job.folder, text=True,
+                                                  env=job._environment, stdin=subprocess.PIPE, stdout=subprocess.PIPE))
+        client.stdout.readline()
+
+        def answers(after=""):
+            print(after, file=client.stdin, flush=True)
+            return json.loads(client.stdout.readline())
+
+        return answers
+
+    yield start
+    for client in clients:
+        client.communicate(timeout=TIMEOUT_SECONDS)
+
+
+def resumed(job, *options):
+    done = job.resume(*options)
+    assert done.returncode in (0, 2), done.stderr
+    return float(done.stdout) if done.returncode == 0 else done.stderr
+
+
+def check(outcome, right, remedies={}):
+    """The one assertion. `remedies` has a function for the words of each, which returns whether it has worked."""
+    if not isinstance(outcome, str):
+        assert outcome == right
+        return
+    named = [remedy for words, remedy in remedies.items() if re.search(words, outcome)]
+    assert named and all(remedy() for remedy in named), outcome
+
+
+@pytest.mark.parametrize("row", EDITS)
+def test_an_edit_gives_the_same_answer_or_a_refusal(tmp_path, start_client, row):
+    definitions, world = EDITS[row]
+    job = Stopped(tmp_path, "job.self_contained()\n" + definitions, world(1))
+    used, unused = start_client(job, definitions), start_client(job, definitions)
+    assert used() == [11] * 3 and resumed(job) == 11
+
+    job.change(world(30))
+    is_new_process_right = start_client(job, definitions)() == [330] * 3
+    check(resumed(job), 330, {"start a new job": lambda: is_new_process_right})
+    for client in used, unused:
+        for outcome in client():
+            check(outcome, 11, {"reload": lambda: client("importlib.reload(physics)") == [330] * 3,
+                                "start this process again|and open it again": lambda: is_new_process_right})
+
+
+def check_setting(folder, start_client, definitions, world, may_refuse):
+    job = Stopped(folder, f"job.self_contained()\n{definitions}\nopen('right', 'w').write(str(11 * value()))", world)
+    right, here, there = start_client(job, definitions)()
+    check(here, right)
+    check(there, right, {"pool=False": lambda: here == right} if "pool" in may_refuse else {})
+
+    def by_script():
+        return float((folder / "right").read_text())
+
+    job.change({"$PYTHONHASHSEED": None})
+    remedies = {"--from-start": lambda: resumed(job, "--from-start") == by_script() == resumed(job)}
+    check(resumed(job, "--unchanged"), by_script(), remedies if "resume" in may_refuse else {})
+
+
+@pytest.mark.parametrize("row", SETTINGS)
+def test_so_does_what_an_interpreter_chooses_by_chance(tmp_path, start_client, row):
+    check_setting(tmp_path, start_client, *SETTINGS[row])
+
+
+@pytest.mark.known_issue("a-set-that-a-callback-makes-has-another-order")
+def test_so_does_a_set_that_a_callback_makes_under_no_seed(tmp_path, start_client):
+    check_setting(tmp_path, start_client, MAKES, {}, "pool resume")
+
+
+def test_a_job_keeps_its_work_on_the_word_that_the_order_does_not_matter(tmp_path):
+    job = Stopped(tmp_path, f"job.self_contained()\nnames = {NAMES}\nvalue = lambda: sum(map(len, names))")
+    assert re.search("the order of the set `names`.* --any-order", job.refusal())
+    assert job.answer("--any-order") == 11 * 28
+
+
+def test_separate_machines_refuse_a_set_whose_order_follows_addresses(jobs):
+    from scripts import start_nodes, write
+
+    write(jobs, "steps = {np.sin, np.cos}\njob = bw.Job(blocks=2)\n"
+                "job.load(lambda: [step(0) for step in steps])\njob.run()")
+    for node in start_nodes(jobs, "--ledger ledger"):
+        assert node.wait() == 2 and "`steps`" in node.stderr and "make it a list" in node.stderr, node.stderr
+
+
+@pytest.mark.parametrize("setting", [
+    "np.seterr(divide='raise')", "warnings.simplefilter('error', RuntimeWarning)", "xr.set_options(keep_attrs=False)"])
+def test_a_call_of_the_library_obeys_the_clients_settings(tmp_path, pool, script, setting):
+    done = subprocess.run([sys.executable, script(f"""
+        import sys, warnings, blockwork as bw, numpy as np, xarray as xr
+
+        u = xr.DataArray(np.arange(16.).reshape(2, 8), dims=("time", "x"), name="u", attrs={{"units": "m"}}).chunk(time=1)
+        {setting}
+        for pool in False, sys.argv[1]:
+            try:
+                halved = bw.apply(lambda part: part / 2, u, whole="x", pool=pool, processes=1, self_contained=True)
+                print(halved.attrs.get("units"), float(bw.reduce(1 / u, "mean", pool=pool, processes=1)))
+            except bw.JobFailed as error:
+                print("divide by zero" in str(error))
+    """), pool], cwd=tmp_path, capture_output=True, text=True, timeout=TIMEOUT_SECONDS)
+    assert done.stdout.splitlines() == ["None inf" if "keep_attrs" in setting else "True"] * 2, done.stderr
