@@ -135,7 +135,7 @@ def test_sums_in_classes_that_some_blocks_lack(output):
         return (sst * area).groupby_bins(sst, [0, 5, 8, 15, 23, 40, 50]).sum()
 
     data = ocean()
-    result = bw.apply(in_classes, data.sst, data.area, combine="sum", blocks=BLOCKS, output=output, processes=2)
+    result = bw.apply(in_classes, data.sst, data.area, combine="nansum", blocks=BLOCKS, output=output, processes=2)
     assert_same(result, in_classes(data.sst, data.area))
 
 
@@ -413,20 +413,19 @@ def test_a_nan_that_meets_a_value_is_skipped_only_on_the_analysts_word(how, days
     check(reduced, sst, combine=f"nan{how}", **arguments)
 
 
-@pytest.mark.parametrize("grouped", [lambda a, b: a.groupby_bins(b, [0, 8, 15, 23, 40, 50]),
-                                     lambda a, b: a.groupby("time.year")])
-def test_a_group_that_a_gap_has_spoilt_is_not_taken_for_an_empty_one(grouped):
+@pytest.mark.parametrize("grouped, combine", [(lambda a, b: a.groupby_bins(b, [0, 8, 15, 23, 40, 50]), "nansum"),
+                                              (lambda a, b: a.groupby("time.year"), "sum")])
+def test_a_group_that_a_gap_has_spoilt_is_not_taken_for_an_empty_one(grouped, combine):
     def total(a, b):
         return grouped(a, b).sum(skipna=False)
 
     sst, classes = ocean().sst, ocean().sst.rename("classes")
-    check(total, sst, classes, combine="sum", blocks=BLOCKS)
+    check(total, sst, classes, combine=combine, blocks=BLOCKS)
     sst[[0, 7], -1, -1] = np.nan
     with pytest.raises(bw.BadInput, match='combine="nansum"'):
         bw.apply(total, sst, classes, combine="sum", blocks={"time": 43}, processes=2)
 
 
-@pytest.mark.known_issue("a-nan-that-a-function-puts-into-a-bin-is-skipped")
 def test_a_nan_of_the_functions_own_is_not_taken_for_an_empty_bin():
     def total(a):
         return a.where(a < 7).groupby_bins(a, [-1, 10]).sum(skipna=False)

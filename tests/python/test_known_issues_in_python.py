@@ -105,34 +105,6 @@ def test_a_zarr_filter_with_big_endian_numbers():
         np.testing.assert_array_equal(bw.open("a.zarr", "a"), np.arange(9))
 
 
-@known_issue("groupby-bins-fails-on-a-block-of-land")
-def test_bins_are_summed_although_a_block_is_all_land():
-    def total(a):
-        return a.groupby_bins(a, [0, 4, 10]).sum()
-
-    field = xr.DataArray(np.r_[1:8., np.nan], dims="x", name="a")
-    with must_not_raise("None of the data falls within bins"):
-        xr.testing.assert_equal(bw.apply(total, field, combine="sum", blocks={"x": 8}, processes=1), total(field))
-
-
-@known_issue("a-new-file-is-refused-as-replaced")
-def test_a_new_file_whose_times_are_assigned_again():
-    record().to_netcdf("sst.nc")
-    sst = xr.open_dataset("sst.nc").sst.assign_coords(time=record().time.values)
-    gc.collect()  # so that the opened Dataset has certainly gone
-    with must_not_raise("was replaced"):
-        xr.testing.assert_allclose(bw.reduce(sst, "mean", "lat", processes=1), record().mean("lat"))
-
-
-@known_issue("a-new-file-is-refused-as-replaced")
-def test_a_new_file_that_is_only_upsampled():
-    record().to_netcdf("sst.nc")
-    sst = xr.open_dataset("sst.nc", chunks={}).sst.resample(time="1min").ffill()
-    gc.collect()  # so that the opened Dataset has certainly gone
-    with must_not_raise("was replaced"):
-        xr.testing.assert_equal(bw.compute(sst, processes=1), record().resample(time="1min").ffill())
-
-
 @known_issue("a-sliding-job-is-refused-for-a-variable-that-it-does-not-read")
 def test_a_sliding_job_reads_only_one_of_two_variables_that_run_opposite_ways(run):
     north = SST.assign_coords(lat=np.arange(12))

@@ -16,7 +16,7 @@ import zarr
 from blockwork._reading import _age
 from blockwork._reading._xarray import Files
 from changing_input import currents, forecast, in_a_folder_of_its_own, in_form  # noqa: F401
-from harness import wait_until
+from harness import must_not_raise, wait_until
 from web_server import serving
 
 pytestmark = pytest.mark.filterwarnings("ignore::UserWarning")
@@ -226,9 +226,9 @@ def redated(start, step, day=2):
 # What a script may make of a forecast, and whether that alone can show that its store is still the same.
 DERIVED = {
     "all": (lambda sst: sst, True), "the last day": (lambda sst: sst[-1], True),
-    "later days": (lambda sst: sst[1:], True), "days in reverse": (lambda sst: sst[[2, 1]], None),
+    "later days": (lambda sst: sst[1:], True), "days in reverse": (lambda sst: sst[[2, 1]], True),
     "a formula of a slice": (lambda sst: sst[1:] * 1., True), "a slice of a formula": (lambda sst: (sst - 9)[1:], True),
-    "its first days": (lambda sst: (sst - 9)[:2], True), "every other day": (lambda sst: sst[[0, 2]] * 2, None),
+    "its first days": (lambda sst: (sst - 9)[:2], True), "every other day": (lambda sst: sst[[0, 2]] * 2, True),
     "roll": (lambda sst: sst.roll(time=1), True), "shift": (lambda sst: sst.shift(time=1), True),
     "an anomaly": (lambda sst: sst - sst.mean("time"), True),
     "a rise": (lambda sst: sst[1:] - sst[0].drop_vars("time"), True),
@@ -236,9 +236,11 @@ DERIVED = {
     "that of a slice": (lambda sst: sst[1:].coarsen(x=2).mean(), True),
     "no encoding": (lambda sst: sst.drop_encoding(), True), "renamed": (lambda sst: sst.rename(time="day"), True),
     "a copy": (lambda sst: sst.to_dataset().copy().sst, True),
+    "the same dates again": (lambda sst: sst.assign_coords(time=sst.time.values), False),
     "a day later": (lambda sst: sst.assign_coords(time=sst.time + np.timedelta64(1, "D")), False),
-    "a lag": (lambda sst: lagged(sst, 1), False), "a lead": (lambda sst: lagged(sst, -1), False),
-    "diff": (lambda sst: sst.diff("time"), False),
+    "a lag": (lambda sst: lagged(sst, 1), True), "a lead": (lambda sst: lagged(sst, -1), True),
+    "diff": (lambda sst: sst.diff("time"), True), "a step": (lambda sst: sst[::2], True),
+    "a slice of running means": (lambda sst: sst.rolling(time=2).mean()[1:], True),
     "coarsen": (lambda sst: sst.coarsen(time=2, boundary="trim").mean(), False),
     "resample": (lambda sst: sst.resample(time="6h").nearest(), False),
     "reindex": (lambda sst: sst.reindex(time=sst.time.values[:2] + np.timedelta64(5, "h"), method="nearest"), False)}
@@ -298,14 +300,36 @@ def test_a_notebook_may_write_a_store_and_open_it_and_analyse_it(scenario):
     np.testing.assert_array_equal(means_of(derived), derived.mean("x"))
 
 
+@pytest.mark.parametrize("chunks", [None, {}])
+@pytest.mark.parametrize("scenario", ["a day later", "coarsen", "resample", "the same dates again"])
+def test_a_netcdf_file_that_xarray_holds_open_needs_no_other_array(scenario, chunks):
+    forecast(1).to_netcdf("latest.nc")
+    derived = DERIVED[scenario][0](xr.open_dataset("latest.nc", chunks=chunks).sst)
+    gc.collect()
+    np.testing.assert_array_equal(means_of(derived), expected := DERIVED[scenario][0](forecast(1).sst).mean("x"))
+    forecast(2).to_netcdf("new.nc")
+    os.replace("new.nc", "latest.nc")
+    with contextlib.suppress(bw.BadInput):
+        np.testing.assert_array_equal(means_of(derived), expected)
+
+
+@pytest.mark.known_issue("a-new-store-with-dates-of-the-scripts-own-is-refused")
+def test_nor_does_a_new_store():
+    forecast(1).to_zarr("latest.zarr")
+    derived = DERIVED["coarsen"][0](opened_forecast())
+    gc.collect()
+    with must_not_raise("nothing shows whether"):
+        np.testing.assert_array_equal(means_of(derived), derived.mean("x"))
+
+
 def test_the_refusal_names_that_remedy_and_an_older_store_needs_none(monkeypatch):
     forecast(1).to_zarr("latest.zarr")
-    field = lagged(opened_forecast(), -1)
+    field = DERIVED["a day later"][0](opened_forecast())
     gc.collect()
     with pytest.raises(bw.BadInput, match="keep the Dataset as it was opened"):
         means_of(field)
     monkeypatch.setattr(_age, "_start_of_process", time.time)
-    assert means_of(field).values.tolist() == [2, 3]
+    assert means_of(field).values.tolist() == [1, 2, 3]
 
 
 @pytest.mark.parametrize("name", ["a.zarr", "a.nc"])

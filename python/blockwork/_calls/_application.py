@@ -31,6 +31,7 @@ class Application:
         self._combine, self._output = combine, output
         function = BlockFunction(func, operands, division)
         trial = Trial(function, combine is not None)
+        division.check_periodic()
         self._lengths = trial.lengths
         # The blocks cannot write a lone number. A result without free dimensions is no larger than a block's.
         data = trial.returned.data().values()

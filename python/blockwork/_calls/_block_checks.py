@@ -166,9 +166,10 @@ class BlockChecks:
                 edge, names = {**box, dim: range(cell, cell + 1)}, list(self._layout.trial.data())
                 is_ambiguous = False
                 with contextlib.suppress(Exception), warnings.catch_warnings(action="ignore"):
-                    ours = self._function(self._held, edge)
-                    is_ambiguous = all(_differ(ours, self._function(self._held, edge, labels), names) == differs for
-                                       labels, differs in [("own", True), ("turned", True), ("continued", False)])
+                    pairs = [("continued", "own"), ("unturned", "turned"), ("continued", "continued")]
+                    is_ambiguous = all((a != b) == _differ(
+                        self._function(self._held, edge, a), self._function(self._held, edge, b), names)
+                        for a, b in pairs)
                 if is_ambiguous:
                     raise BadInput(f"the function of apply uses the values of {dim} in its periodic halo, where they "
                                    f"go on past their ends: take {dim} % 360, or pass {dim} as one more field")

@@ -46,8 +46,10 @@ class Division:
             raise BadInput(f"`blocks` may divide at most {MAX_DIMS} dimensions")
         operands.depth = {dim: int(width) for dim, width in depth.items() if width > 0}
         operands.periodic = [dim for dim in operands.depth if dim in periodic]
-        if operands.periodic:
+        self._periodic_without_depth = [dim for dim in periodic if dim not in depth and fields.sizes.get(dim, 1) > 1]
+        if operands.depth:
             fields.adjacency.refuse_overlap(operands.periodic)
+            fields.adjacency.refuse_holes_among_ghosts(operands.depth)
         long = [dim for dim, length in fields.sizes.items() if length > 1 and dim not in whole]
         self.free = [dim for dim in long
                      if (self._counts.get(str(dim), 1) > 1 if self._counts else whole or dim in depth)]
@@ -57,6 +59,12 @@ class Division:
     def add_free(self, dims: Iterable[Hashable]) -> None:
         free = {*self.free, *dims}
         self.free = [dim for dim in self._operands.fields.dims if dim in free]
+
+    def check_periodic(self) -> None:
+        """A function may look along a dimension that is not divided, and only a halo would wrap that around."""
+        for dim in (dim for dim in self._periodic_without_depth if dim not in self.free):
+            raise BadInput(f"`periodic` names {dim}, but only a halo wraps around: say in `depth` how far the function "
+                           f"looks along {dim}, or give 0 there if it needs no halo")
 
     def _units(self) -> Lengths:
         sizes = self._operands.fields.sizes

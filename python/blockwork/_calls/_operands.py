@@ -129,6 +129,7 @@ class Operands:
 
         Past the ends of a periodic dimension, an evenly spaced coordinate is "continued", so that derivatives are
         right. To see whether that matters, `labels` may also be each cell's "own", or all be "turned" once around.
+        Those are in doubles, lest the turn round them, and "unturned" gives their like for comparison.
         """
         import xarray
 
@@ -152,9 +153,12 @@ class Operands:
         cut = frame.isel({dim: wrapped[dim] % self.sizes[dim] if dim in wrapped else slice(along.start, along.stop)
                           for dim, along in box.items() if dim in frame.dims}).copy(deep=True)
         for dim, positions in wrapped.items() if labels != "own" else ():
-            if dim in frame.coords and (period := _period_of(frame[dim].values)) is not None:
-                own, turns = cut.variables[dim], positions // self.sizes[dim] + (labels == "turned")
-                cut = cut.assign_coords({dim: (dim, own.values + (turns * period).astype(own.dtype), own.attrs)})
+            for name in (name for name, one in frame.variables.items() if one.dims == (dim,)):
+                if (period := _period_of(frame[name].values)) is not None:
+                    own, turns = cut.variables[name], positions // self.sizes[dim] + (labels == "turned")
+                    dtype = "i8" if own.dtype.kind in "iu" else own.dtype if labels == "continued" else "f8"
+                    values = own.values.astype(dtype) + (turns * period).astype(dtype)
+                    cut = cut.assign_coords({name: (dim, values, own.attrs)})
         return cut
 
     def variable_named(self, name: Hashable) -> tuple[Key | None, Any]:
@@ -174,7 +178,7 @@ def _ranges_of(source: Any, box: Box) -> list[range]:
 
 
 def _period_of(labels: np.ndarray) -> Any:
-    if labels.dtype.kind not in "if" or len(labels) < 2:
+    if labels.dtype.kind not in "iuf" or len(labels) < 2:
         return None
     step = (float(labels[-1]) - float(labels[0])) / (len(labels) - 1)
-    return step * len(labels) if np.allclose(np.diff(labels), step, rtol=1e-2, atol=0) else None
+    return step * len(labels) if np.allclose(np.diff(labels.astype(float)), step, rtol=1e-2, atol=0) else None

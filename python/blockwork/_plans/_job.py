@@ -381,7 +381,7 @@ class Job(StatisticsSteps, OutputSteps, AlgorithmSteps, SlidingSteps):
         Returns:
             What `Result.get` takes. That gives one list, array (joined along its first axis) or
             DataFrame; an empty list if every block gave None. Masks are kept, and so is the index, unless that of
-            every part only counts its rows from 0.
+            every part is the default one, an unnamed RangeIndex from 0.
 
         Example:
             >>> import blockwork as bw, numpy as np

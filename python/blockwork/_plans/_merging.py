@@ -96,7 +96,9 @@ def checked_list(given: Any) -> Any:
 
 def _only_counts_rows(index: Any) -> bool:
     """As opposed to one that holds keys, as after `groupby`."""
-    return index.names == [None] and index.dtype.kind == "i" and np.array_equal(index, np.arange(len(index)))
+    import pandas
+
+    return index.identical(pandas.RangeIndex(len(index)))
 
 
 def joined_lists(parts: list[Any]) -> Any:
