@@ -3,7 +3,6 @@
 Once a bug is fixed, its test loses the mark and moves to the file of its subject.
 """
 
-import contextlib
 import gc
 import operator
 import subprocess
@@ -19,6 +18,7 @@ import pandas as pd
 import pytest
 import xarray as xr
 import zarr
+from refusals import must_not_raise
 from harness import BLOCKWORK, TIMEOUT_SECONDS, blockwork, words
 from pools import start_pool
 from test_census_append import Record
@@ -35,16 +35,6 @@ pytestmark = pytest.mark.filterwarnings("ignore::UserWarning", "ignore::FutureWa
 @pytest.fixture(autouse=True)
 def in_a_folder_of_its_own(tmp_path, monkeypatch):
     monkeypatch.chdir(tmp_path)
-
-
-@contextlib.contextmanager
-def must_not_raise(message):
-    """A known issue is a failed assertion, so any error but this one still fails the test."""
-    try:
-        yield
-    except Exception as error:
-        assert message not in str(error)
-        raise
 
 
 def census(source, **options):

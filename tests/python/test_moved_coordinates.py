@@ -16,7 +16,8 @@ import zarr
 from blockwork._reading import _age
 from blockwork._reading._xarray import Files
 from changing_input import currents, forecast, in_a_folder_of_its_own, in_form  # noqa: F401
-from harness import must_not_raise, wait_until
+from harness import wait_until
+from refusals import must_not_raise
 from web_server import serving
 
 pytestmark = pytest.mark.filterwarnings("ignore::UserWarning")

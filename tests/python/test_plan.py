@@ -263,6 +263,13 @@ def test_a_gather_reads_the_last_merge(run):
     assert run(job).get(above).tolist() == [9]
 
 
+def test_a_gather_keeps_keys_that_count_from_0(run):
+    job = bw.Job(cells=12, blocks=2)
+    job.load(np.arange(12) % 3)
+    sums = job.gather(lambda basins: pd.Series(np.ones(6)).groupby(basins).sum())
+    assert run(job).get(sums).index.tolist() == [0, 1, 2] * 2
+
+
 def test_a_gather_keeps_masks_and_keys(run):
     sst = np.ma.masked_greater([10.0, 1e20, 12, 14], 1e10)
     rows = pd.DataFrame({"station": [1, 1, 5, 7], "sst": [10.0, 20, 30, 40]})

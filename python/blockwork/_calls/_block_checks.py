@@ -113,7 +113,7 @@ class BlockChecks:
                 or not any(all(name in one.dims for one in layout.trial.data().values()) for name in bins)
                 or not all(one.dtype.kind == "f" and np.isnan(one).all() for one in spanning)):
             raise BadInput(f"the function of apply fails on one of the blocks: {error}. Let it fill the gaps of what "
-                           "it groups by, and add bins that reach to -np.inf and np.inf; or use bw.histogram") from error
+                           "it groups by, and add bins out to -np.inf and np.inf; or use bw.histogram") from error
         return Returned({}, set(), {})
 
     def _cutout_with(self, wide: Box) -> Cutout:

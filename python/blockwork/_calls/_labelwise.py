@@ -38,7 +38,8 @@ def _at(part: Returned, indexes: Indexes) -> Returned:
 
     absent = taken({name: xarray.zeros_like(one, bool) for name, one in part.data().items()} | part.absent)
     for dim, at in places.items():
-        absent = {name: one | xarray.Variable([dim], at < 0) if dim in one.dims else one for name, one in absent.items()}
+        absent = {name: one | xarray.Variable([dim], at < 0) if dim in one.dims else one
+                  for name, one in absent.items()}
     return dataclasses.replace(part, variables=taken(part.variables), absent=absent)
 
 
@@ -58,7 +59,8 @@ def _with_all_labels(earlier: Returned, later: Returned, merged: Returned, dims:
     import xarray
 
     frames = [xarray.Dataset(coords={name: one for name, one in part.variables.items()
-                                     if name in part.coords and set(one.dims) & set(dims)}) for part in (earlier, later)]
+                                     if name in part.coords and set(one.dims) & set(dims)})
+              for part in (earlier, later)]
     labels = xarray.merge(frames, join="outer", compat="no_conflicts")
     first, second, both = (_at(part, labels.indexes) for part in (earlier, later, merged))
     variables, absent = earlier.variables | dict(labels.variables), {}

@@ -11,7 +11,8 @@ from typing import Any, NamedTuple
 import numpy as np
 
 _ARITIES: dict[Any, int] = {np.where: 3, np.clip: 3, operator.abs: 1, operator.invert: 1, operator.neg: 1} | {
-    getattr(operator, name): 2 for name in "add and_ eq floordiv ge gt le lt mod mul ne or_ pow sub truediv xor".split()}
+    getattr(operator, name): 2
+    for name in "add and_ eq floordiv ge gt le lt mod mul ne or_ pow sub truediv xor".split()}
 
 
 class Kind(enum.Enum):
@@ -87,8 +88,8 @@ def _kind_of_blockwise(layer: Any) -> Kind:
 
 def _kind_of_tasks(layer: Any) -> Kind:
     known = functions()
-    used = {id(function.func if type(function) is functools.partial and function.func is known["mean_agg"] else function)
-            for function, _, _ in map(call_in, layer.values())}
+    used = {id(one.func if type(one) is functools.partial and one.func is known["mean_agg"] else one)
+            for one, _, _ in map(call_in, layer.values())}
     slicing = [known["getitem"], operator.getitem]
     rearranging = [None, *slicing, *map(known.get, ["_getitem", "concatenate3", "concatenate_arrays",
                                                     "concatenate_shaped"])]

@@ -19,7 +19,7 @@ Position = tuple[int, ...]  # of a chunk in its array
 class Part(NamedTuple):
     """Some cells of the layer `source`.
 
-    Each item is the position along an axis that is dropped, the positions along one that is kept, or None for a new one.
+    Each item is the position along an axis that is dropped, those along one that is kept, or None for a new one.
     """
 
     source: Any

@@ -1,0 +1,15 @@
+# `groupby_bins` fails on a block of `apply` whose values all lie beyond the bins
+
+Group: library. Kind: broken promise. Rank: 3. State: open.
+
+**Found by.** Mending [the same failure on land](groupby-bins-fails-on-a-block-of-land.md).
+
+**How it showed.** The job is refused with xarray's "None of the data falls within bins", although the function works on the whole field.
+
+**Cause.** xarray raises that error if no value has a bin, and each block is given to the function by itself.
+
+**Attempts.** Leaving such a block out, as one of land is, could be quietly wrong. The function may group twice, and the block may have values for the second grouping, which the error has cut off.
+
+**Test.** `test_apply_labels.py::test_and_although_all_values_of_a_block_lie_beyond_them`, which is expected to fail.
+
+**To avoid it.** Add bins that reach to both infinities, as the message says, or use `bw.histogram`.
