@@ -111,7 +111,8 @@ void add_input_options(CLI::App& app, bw::ModelOptions& input) {
 
 struct Request {
   std::vector<std::string> files;
-  std::optional<bw::Dataset> dataset;  // these two are as in Call
+  std::optional<bw::Dataset> dataset;  // these three are as in Call
+  std::string identity;
   std::string python;
   bw::ModelOptions input;
   std::vector<std::string> select;
@@ -220,8 +221,11 @@ struct Request {
   }
 
   Input open(Headers headers, Appender& appender) const {
-    if (dataset) return open_dataset(*dataset, input, selection(appender));
-    if (!synthetic) return open_input(files, input, headers, selection(appender));
+    while (!synthetic) {
+      Input opened = dataset ? open_dataset(*dataset, input, selection(appender))
+                             : open_input(files, input, headers, selection(appender));
+      if (appender.accept_input(*opened.source, identity)) return opened;
+    }
     Input made{make_synthetic(parse_shape(*synthetic, "--synthetic"), seed), input.zero_is_land};
     made.source->measured = measured_velocities(input.measure);
     return made;
@@ -330,6 +334,7 @@ void run(const Request& request, bw::RunOptions options, Headers headers) {
 std::unique_ptr<Census> Census::declare(const Call& call, const bw::RunOptions& options) {
   Request request;
   request.dataset = call.dataset;
+  request.identity = call.identity;
   request.python = call.python;
   request.parse(call.words, /*needs_output=*/false);
   return std::make_unique<PlannedCensus>(std::move(request), options,

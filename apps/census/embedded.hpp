@@ -13,6 +13,7 @@ struct Call {
   std::optional<bw::Dataset> dataset;  // in place of files
   std::string python;                  // the interpreter that draws a map
   bool reads_all_headers = false;      // If not, the job needs a bw::detail::SecondPlan that does.
+  std::string identity{};  // of the dataset's cells, where they are not simply those of files
 };
 
 // What a finished census has made for one of its thresholds.

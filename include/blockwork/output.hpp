@@ -8,6 +8,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -36,6 +37,22 @@ struct Provenance {
 // Hands the engine a piece of an output: some bytes, best no more than a few megabytes.
 using EmitPiece = std::function<void(Bytes)>;
 
+// One version of an output, at the place that it has or is to take.
+struct Edition {
+  std::string path{};  // absolute
+  std::string site{};  // the same on machines that are known to share that path's storage
+  std::string id{};    // the same only for outputs with equal contents; empty for no output
+};
+
+// What a job may replace under an output's name.
+struct Replaceable {
+  std::set<std::string> editions{};  // their ids
+  // Until the job is published, it may also replace an output that has lost its seal during a
+  // `finish`. It then keeps that under another name.
+  bool is_published = false;
+  Bytes summary{};  // of what it has published, which `finish` may have changed; or empty
+};
+
 // Makes one output file from its pieces, under a temporary name. If it is destroyed before
 // publish() has returned, it removes what it made. Its calls throw JobFailed.
 class OutputWriter {
@@ -53,7 +70,11 @@ class OutputWriter {
   // sealed before any is published. It may be called again, and then only checks.
   virtual void seal() {}
 
-  // Gives the file its name. It seals it first, if need be.
+  // Keeps other jobs that are about to publish to this path from doing so, and checks once more.
+  // All of a job's outputs are reserved before any is published.
+  virtual void reserve() {}
+
+  // Gives the file its name. It seals and reserves it first, if need be.
   virtual void publish() = 0;
 };
 
@@ -160,6 +181,13 @@ class Output {
   virtual bool is_published(const Bytes& /*summary*/) const { return false; }
   // Whether the name has anything, other than an empty file or folder.
   virtual bool is_occupied() const { return false; }
+
+  // What had the output's name when this process checked it, and what its sealed drafts would be.
+  virtual Edition found() const { return {}; }
+  virtual std::vector<Edition> drafts() const { return {}; }
+  // The first limits what its writers replace. The second asks that of what has the name now.
+  virtual void allow(const Replaceable& /*replaceable*/) {}
+  virtual bool may_take_name() const { return true; }
 
   // The program's `finish` may add to the published file, between these two calls. The second makes
   // that a part of the output, but first calls `confirm`, which throws if it is too late for that.

@@ -22,8 +22,9 @@ using census::Census;
 // The words are bytes, since a path need not be UTF-8.
 std::unique_ptr<Census> declare(const std::vector<nb::bytes>& words,
                                 const std::optional<bw::Dataset>& dataset, const nb::bytes& python,
-                                bool reads_all_headers, const bw::RunOptions& options) {
-  census::Call call{{}, dataset, python.c_str(), reads_all_headers};
+                                bool reads_all_headers, const bw::RunOptions& options,
+                                const std::string& identity) {
+  census::Call call{{}, dataset, python.c_str(), reads_all_headers, identity};
   for (const nb::bytes& word : words) call.words.emplace_back(word.c_str(), word.size());
   const nb::gil_scoped_release inspecting;
   return Census::declare(call, options);
@@ -108,7 +109,7 @@ void bind_census(nb::module_& module) {
           nb::call_guard<Interruptible>());
   nb::class_<Census>(module, "Census")
       .def_static("declare", declare, nb::arg(), nb::arg().none(), nb::arg(), nb::arg(), nb::arg(),
-                  nb::call_guard<Interruptible>())
+                  nb::arg(), nb::call_guard<Interruptible>())
       .def_static("option_names", &Census::option_names)
       .def("give_plan_to",
            [](const Census& self, Job& job) {

@@ -13,6 +13,10 @@ namespace bw {
 std::vector<fs::path> stores_of(const PreparedJob& job);  // on this host
 std::vector<std::string> result_holders(const Record& record);
 
+// Tells the ledger what has the outputs' names as the job begins; see edition_log.hpp. Returns
+// false if that is still to be done.
+bool note_editions_found(const PreparedJob& job, const Record& record);
+
 // See Publisher::published_summaries. Nothing if the ledger holds no run. It waits as the next
 // does.
 // So it is if the run is not the `expected` one.

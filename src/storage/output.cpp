@@ -8,6 +8,7 @@
 #include <blockwork/errors.hpp>
 #include <blockwork/output.hpp>
 #include <cstring>
+#include <mutex>
 #include <random>
 
 #include "storage/file.hpp"
@@ -102,11 +103,29 @@ class TemporaryFile {
   HeldFolder held_;
 };
 
+std::mutex announced_mutex;
+std::vector<std::weak_ptr<const Edition>> announced;
+
 }  // namespace
 
 std::optional<detail::PublisherRole>& detail::publisher_role() {
   static std::optional<PublisherRole> role;
   return role;
+}
+
+void detail::announce_file(const std::shared_ptr<const Edition>& found) {
+  const std::lock_guard lock(announced_mutex);
+  std::erase_if(announced, [](const auto& one) { return one.expired(); });
+  announced.push_back(found);
+}
+
+std::vector<Edition> detail::announced_files() {
+  const std::lock_guard lock(announced_mutex);
+  std::vector<Edition> all;
+  for (const auto& one : announced) {
+    if (const auto found = one.lock()) all.push_back(*found);
+  }
+  return all;
 }
 
 std::string behind_links(const std::string& path) {

@@ -47,7 +47,7 @@ class FileInBucket : public testing::TestWithParam<bool> {
   }
 
   objects::Contents publish_with_footer(const Bytes& rows) {
-    destination_->area().store(std::array{StagingArea::File{"pieces-0/0", rows}}, 0);
+    destination_->area().store(std::array{StagingArea::File{"pieces-0/0", rows}});
     draft_->expect_footer();
     RangeCutter cutter(*destination_, *draft_);
     cutter.append({{}, "pieces-0/0", 0, rows.size(), md5_of(rows)});

@@ -4,7 +4,7 @@
 
 #include <filesystem>
 
-#include "census/append/joining.hpp"
+#include "census/append/timeline.hpp"
 
 namespace census {
 namespace {
@@ -66,35 +66,6 @@ std::string way_to_catalog(const std::string& from, const std::string& catalog) 
   return text;
 }
 
-// A resume, or a machine that comes late, writes a job's output again if another has taken its
-// name. The files of the snapshots that were appended may be gone by then.
-void check_not_extended(const std::string& path, const Note& ours, const std::string& text) {
-  if (text.empty()) return;
-  const Note found = Note::parse(text, path);
-  if (!found.before || found.first_time != ours.first_time ||
-      found.now.snapshots <= ours.now.snapshots) {
-    return;
-  }
-  throw bw::BadInput(fmt::format(
-      "{} is kept: --append has extended it to {} snapshots, and this job has only {}; to replace "
-      "it, remove it first",
-      path, found.now.snapshots, ours.now.snapshots));
-}
-
-// For a refusal before the job's work. What cannot be read now is judged when it is replaced.
-std::string note_if_readable(const std::string& path) try {
-  return bw::detail::find_earlier_output(path).note;
-} catch (const bw::BadInput&) {
-  return "";
-}
-
-std::string digest_of_files(const Source& source) {
-  std::vector<std::int64_t> stamps;
-  for (const auto& [path, stamp] : source.rereadable().inspected)
-    stamps.insert(stamps.end(), {stamp.bytes, stamp.modified_ns});
-  return digest_of(stamps);
-}
-
 }  // namespace
 
 Appender::Appender(bool appends, std::vector<OutputPaths> paths, const Criteria& criteria,
@@ -113,7 +84,7 @@ Appender::Appender(bool appends, std::vector<OutputPaths> paths, const Criteria&
 
 void Appender::find(const std::string& path, const std::string& catalog, const Settings& settings) {
   const auto [stamp, text] = bw::detail::find_earlier_output(path);
-  earlier_[path].stamp = stamp;
+  earlier_[path] = {stamp, std::nullopt, catalog};
   if (stamp.empty()) return;
   const Note& note = earlier_[path].note.emplace(Note::parse(text, path));
   if (note.settings != settings) {
@@ -141,16 +112,39 @@ void Appender::find(const std::string& path, const std::string& catalog, const S
   }
 }
 
+std::string Appender::catalog_of(const std::string& path) const {
+  const std::string& catalog = earlier_.at(path).catalog;
+  return earlier_.at(catalog).note ? catalog : "";
+}
+
+Joining Appender::joining() const {
+  return {behind_path_, behind_, gap_, ignores_dates_, catalog_of(behind_path_)};
+}
+
+// Of two appends that collide, each may have published some of the outputs. Both have then failed,
+// and the outputs agree only up to the extent from which both went on.
+Extent Appender::common_base() const {
+  const auto is_of_rival = [&](const auto& one) {
+    const Note& note = *one.second.note;
+    const Note& catalog = *earlier_.at(one.second.catalog).note;
+    return note.before == behind_.before &&
+           (note.now != behind_.now ||
+            (note.before == catalog.before && note.input != catalog.input));
+  };
+  return behind_.before && std::ranges::any_of(earlier_, is_of_rival) ? *behind_.before
+                                                                      : behind_.now;
+}
+
 // A job that finds itself published must come to the same plan as before.
 std::optional<Extent> Appender::base_of_repeated_job(const Axes& axes) const try {
   if (!behind_.before || !bw::detail::may_have_been_published()) return std::nullopt;
   const Extent& before = *behind_.before;
   for (const auto& [path, one] : earlier_) {
-    if (!one.note || one.note->now != behind_.now || one.note->before != before)
+    if (!one.note || one.note->now != behind_.now || one.note->before != before ||
+        one.note->input != (input_.empty() ? behind_.input : input_))
       return std::nullopt;
   }
-  const std::int64_t start =
-      Joining{behind_path_, behind_, gap_, ignores_dates_}.find_start(before, axes);
+  const std::int64_t start = joining().find_start(before, axes);
   const std::int64_t end = before.snapshots - before.overlap(gap_) + axes.snapshots - start;
   return end == behind_.now.snapshots ? behind_.before : std::nullopt;
 } catch (const bw::BadInput&) {
@@ -160,25 +154,60 @@ std::optional<Extent> Appender::base_of_repeated_job(const Axes& axes) const try
 std::int64_t Appender::snapshots_to_skip(Axes& axes) {
   if (behind_path_.empty()) {
     end_ = Extent::of(axes.snapshots, axes.time.values, gap_);
+    runs_ = runs_of(axes.time.values, axes);
     return 0;
   }
-  const Joining joining{behind_path_, behind_, gap_, ignores_dates_};
-  joining.convert_times(axes);
+  joining().convert_times(axes);
   const bool all_exist = std::ranges::all_of(earlier_, [](auto& one) { return !!one.second.note; });
-  base_ = all_exist ? base_of_repeated_job(axes).value_or(behind_.now) : Extent();
+  const std::optional<Extent> repeated = base_of_repeated_job(axes);
+  repeats_ = repeated.has_value();
+  base_ = all_exist ? repeated.value_or(common_base()) : Extent();
   check_outputs_agree();
-  const std::int64_t start = joining.find_start(base_, axes);
+  const std::int64_t start = joining().find_start(base_, axes);
   has_skipped_ = start > 0;
   end_ = Extent::of(first_snapshot() + axes.snapshots - start,
-                    joining.join_times(base_, start, axes), gap_);
-  for (const auto& [path, one] : earlier_) {
-    if (!one.note || one.note->now.snapshots <= end_.snapshots) continue;
-    refuse_to_append(path,
-                     fmt::format("it has {} snapshots, and its other outputs have fewer; give "
-                                 "files that reach as far",
-                                 one.note->now.snapshots));
+                    joining().join_times(base_, start, axes), gap_);
+  check_nothing_is_dropped(axes, start);
+
+  std::vector<double> times = axes.time.values;
+  if (start < first_snapshot()) {
+    times = times_in(behind_.runs);
+    times.resize(
+        std::max<std::int64_t>(std::ssize(times) - (behind_.now.snapshots - first_snapshot()), 0));
+    times.insert(times.end(), axes.time.values.begin() + start, axes.time.values.end());
   }
+  runs_ = runs_of(times, axes);
   return start;
+}
+
+// Other files with the same dates are no repetition of the last append, and must not replace its
+// rows.
+bool Appender::accept_input(const Source& source, const std::string& identity) {
+  std::vector<std::int64_t> numbers(identity.begin(), identity.end());
+  for (const auto& [path, stamp] : source.rereadable().inspected)
+    numbers.insert(numbers.end(), {stamp.bytes, stamp.modified_ns});
+  input_ = digest_of(numbers);
+  return !repeats_ || input_ == behind_.input;
+}
+
+void Appender::check_nothing_is_dropped(const Axes& axes, std::int64_t start) const {
+  for (const auto& [path, one] : earlier_) {
+    if (!one.note) continue;
+    if (one.note->now.snapshots > end_.snapshots) {
+      refuse_to_append(path,
+                       fmt::format("it has {} snapshots, and its other outputs have fewer; give "
+                                   "files that reach as far, and lack none of them",
+                                   one.note->now.snapshots));
+    }
+    Timeline timeline(*one.note, gap_, catalog_of(path), axes);
+    if (const auto date = timeline.find_missing(first_snapshot(), start)) {
+      refuse_to_append(
+          path,
+          fmt::format(
+              "{}its snapshot of {} must be read again, and the files lack it; give that one too",
+              base_.snapshots == 0 ? "another of its outputs is missing, so " : "", *date));
+    }
+  }
 }
 
 std::string Appender::announcement() const {
@@ -213,7 +242,9 @@ Note Appender::note_for(std::size_t cutoff, const Input& input) const {
   if (behind_path_.empty() && !axes.time.values.empty()) note.first_time = axes.time.values.front();
   if (appends_) note.before = base_;
   if (paths_[cutoff].labels || paths_[cutoff].links)
-    note.origin = base_.snapshots > 0 ? behind_.origin : digest_of_files(*input.source);
+    note.origin = base_.snapshots > 0 ? behind_.origin : input_;
+  if (appends_) note.input = input_;
+  note.runs = runs_;
   for (const auto& [path, one] : earlier_) {
     if (one.note && one.note->grid != note.grid) {
       refuse_to_append(path,
@@ -255,11 +286,9 @@ void Appender::prepare(Outputs& outputs, std::size_t cutoff, const Input& input)
     if (appends_) {
       made.replaced_stamp = earlier_.at(path).stamp;
       Note lasting = note;
-      lasting.origin.clear();  // a resume may be given copies of the files
+      lasting.origin = lasting.input = "";  // a resume may be given copies of the files
+      lasting.runs.clear();  // and may find fewer of these in its own note than in the earlier one
       made.note_in_fingerprint = lasting.text();
-    } else if (bw::detail::may_have_been_published()) {
-      made.check_replaced = std::bind_front(check_not_extended, path, note);
-      made.check_replaced(note_if_readable(path));
     }
     return made;
   };

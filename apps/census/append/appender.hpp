@@ -5,7 +5,7 @@
 // Outputs are published one after another, so a job that is killed may leave some ahead of the
 // others. The next goes on from the one that is furthest behind, and cuts the others back to that.
 
-#include "census/append/note.hpp"
+#include "census/append/joining.hpp"
 #include "census/atlas_options.hpp"
 #include "census/input/input.hpp"
 #include "census/outputs.hpp"
@@ -20,6 +20,9 @@ class Appender {
            const bw::ModelOptions& options);
 
   std::int64_t snapshots_to_skip(Axes& axes);  // for bw::Selection
+  // `identity` stands for whatever input is not in the source's files. If this returns false, the
+  // input must be opened once more, since other snapshots are to be skipped.
+  bool accept_input(const Source& source, const std::string& identity);
   std::int64_t first_snapshot() const { return base_.snapshots - base_.overlap(gap_); }
   std::string announcement() const;
   void prepare(Outputs& outputs, std::size_t cutoff, const Input& input) const;
@@ -28,11 +31,16 @@ class Appender {
   struct Earlier {
     std::string stamp;
     std::optional<Note> note;  // unless there is no such output
+    std::string catalog;       // the path of the one that it goes with
   };
 
   void find(const std::string& path, const std::string& catalog, const Settings& settings);
   std::optional<Extent> base_of_repeated_job(const Axes& axes) const;
+  std::string catalog_of(const std::string& path) const;  // empty if that is gone
+  Joining joining() const;
+  Extent common_base() const;
   void check_outputs_agree() const;
+  void check_nothing_is_dropped(const Axes& axes, std::int64_t start) const;
   Note note_for(std::size_t cutoff, const Input& input) const;
 
   const bool appends_;
@@ -46,6 +54,9 @@ class Appender {
 
   Extent base_;               // that the job goes on from
   Extent end_;                // and that it will reach
+  std::vector<Run> runs_;     // of the times up to that
+  std::string input_;         // its digest, once that is known
+  bool repeats_ = false;      // the job that wrote the outputs
   bool has_skipped_ = false;  // some snapshots of the files
 };
 

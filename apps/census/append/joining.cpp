@@ -5,27 +5,38 @@
 #include <algorithm>
 #include <blockwork/io/calendar.hpp>
 
+#include "census/append/timeline.hpp"
+
 namespace census {
 namespace {
 
-std::string name_of(double time, const Axes& axes) {
-  return bw::format_date(time, axes.time.units, axes.calendar).value_or(fmt::format("{}", time));
+// The files' first `count` snapshots are not added, so the output must have them.
+void refuse_strangers(const Joining& joining, const Extent& base, std::int64_t count,
+                      const Axes& axes) {
+  Timeline timeline(joining.note, joining.gap, joining.catalog, axes);
+  const std::optional<std::string> date = timeline.find_stranger(count, base.snapshots);
+  if (!date) return;
+  refuse_to_append(joining.path,
+                   fmt::format("it lacks the files' snapshot of {}, and has later ones; leave that "
+                               "one out, or run on the whole record without --append",
+                               *date));
 }
 
 // Converting a time may have rounded it, so it is enough that the nearest has the same date.
 std::int64_t find_by_time(const Joining& joining, const Extent& base, const Axes& axes) {
   const std::vector<double>& times = axes.time.values;
-  const std::string wanted = name_of(base.times.back(), axes);
+  const std::string wanted = name_of_time(base.times.back(), axes);
   const auto distance = [&](double time) { return std::abs(time - base.times.back()); };
   const auto nearest = std::ranges::min_element(times, {}, distance);
-  if (name_of(*nearest, axes) != wanted) {
+  if (name_of_time(*nearest, axes) != wanted) {
     refuse_to_append(
         joining.path,
         fmt::format("its last snapshot, of {}, is not among those of the files, from {} "
                     "to {}; give that one too",
-                    wanted, name_of(times.front(), axes), name_of(times.back(), axes)));
+                    wanted, name_of_time(times.front(), axes), name_of_time(times.back(), axes)));
   }
   const std::int64_t count = nearest - times.begin() + 1;
+  refuse_strangers(joining, base, count, axes);
   const bool is_whole = times.front() == joining.note.first_time;
   if (count > base.snapshots || (is_whole && count < base.snapshots)) {
     refuse_to_append(joining.path,
@@ -42,7 +53,8 @@ std::int64_t find_by_count(const Joining& joining, const Extent& base, const Axe
   for (const std::int64_t count : {base.snapshots, overlap}) {
     if (count > axes.snapshots) continue;
     if (base.times.empty() ||
-        name_of(axes.time.values[count - 1], axes) == name_of(base.times.back(), axes)) {
+        name_of_time(axes.time.values[count - 1], axes) == name_of_time(base.times.back(), axes)) {
+      refuse_strangers(joining, base, count, axes);
       return count - overlap;
     }
   }

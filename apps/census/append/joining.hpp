@@ -11,6 +11,7 @@ struct Joining {
   const Note& note;         // which that has
   std::int64_t gap = 0;
   bool ignores_dates = false;
+  std::string catalog{};  // that it was written with; empty if that is gone
 
   // Gives the times the note's units. It and the next throw bw::BadInput.
   void convert_times(Axes& axes) const;

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <bit>
 #include <nlohmann/json.hpp>
 
@@ -18,6 +19,18 @@ constexpr std::size_t times_for_gaps = 10;  // which have the nine steps of bw::
 
 bool is_sound(const Extent& extent) {
   return extent.snapshots >= 0 && extent.snapshots <= INT32_MAX && extent.times.size() != 1;
+}
+
+bool fit_in(const std::vector<Run>& runs, std::int64_t snapshots) {
+  return std::ranges::all_of(
+      runs, [&](const Run& run) { return run.count > 0 && (snapshots -= run.count) >= 0; });
+}
+
+std::string without_blanks(const nlohmann::json& all) {
+  std::string text;
+  for (const char letter : all.dump(-1, ' ', true, nlohmann::json::error_handler_t::replace))
+    letter == ' ' ? text += "\\u0020" : text += letter;
+  return text;
 }
 
 }  // namespace
@@ -38,10 +51,18 @@ std::string Note::text() const {
   if (before) all.update({{"before", *before}, {"tracks", tracks}});
   if (!catalog.empty()) all["catalog"] = catalog;
   if (!origin.empty()) all["origin"] = origin;
-  std::string text;
-  for (const char letter : all.dump(-1, ' ', true, nlohmann::json::error_handler_t::replace))
-    letter == ' ' ? text += "\\u0020" : text += letter;
-  return text;
+  if (!input.empty()) all["input"] = input;
+  // A CSV in a bucket has room for a note of 1,500 bytes.
+  std::int64_t room = 1480 - std::ssize(without_blanks(all));
+  std::vector<nlohmann::json> last;
+  for (auto run = runs.rbegin(); run != runs.rend(); ++run) {
+    nlohmann::json one{run->first, run->step, run->count};
+    room -= std::ssize(one.dump()) + 1;
+    if (room < 0) break;
+    last.insert(last.begin(), std::move(one));
+  }
+  if (!last.empty()) all["runs"] = last;
+  return without_blanks(all);
 }
 
 Note Note::parse(const std::string& text, const std::string& path) try {
@@ -51,7 +72,12 @@ Note Note::parse(const std::string& text, const std::string& path) try {
   if (all.contains("before")) note.before = all.at("before").get<Extent>();
   note.catalog = all.value("catalog", "");
   note.origin = all.value("origin", "");
-  if (is_sound(note.now) && is_sound(note.before.value_or(Extent()))) return note;
+  note.input = all.value("input", "");
+  for (const auto& run : all.value("runs", nlohmann::json::array()))
+    note.runs.push_back({run.at(0), run.at(1), run.at(2)});
+  if (is_sound(note.now) && fit_in(note.runs, note.now.snapshots) &&
+      is_sound(note.before.value_or(Extent())))
+    return note;
   refuse_to_append(path, "its note for --append is damaged; run without that on the whole record");
 } catch (const nlohmann::json::exception&) {
   refuse_to_append(

@@ -24,6 +24,15 @@ struct Extent {
   bool operator==(const Extent&) const = default;
 };
 
+// Times at a steady pace.
+struct Run {
+  double first = 0;
+  double step = 0;
+  std::int64_t count = 0;
+
+  double time_at(std::int64_t index) const { return first + step * static_cast<double>(index); }
+};
+
 using Settings = std::map<std::string, std::string>;  // by the names of their options
 
 struct Note {
@@ -37,8 +46,10 @@ struct Note {
   // Only if --append wrote it: what it went on from, and a digest of the tracks that it continued.
   std::optional<Extent> before{};
   std::string tracks{};
-  std::string catalog{};  // only of labels and links: the way from their folder to it
-  std::string origin{};   // only if there are such: a digest of the files of the first census
+  std::string catalog{};    // only of labels and links: the way from their folder to it
+  std::string origin{};     // only if there are such: a digest of the input of the first census
+  std::string input{};      // a digest of the input of the job that wrote it
+  std::vector<Run> runs{};  // the times of the last snapshots; the text has as many as fit
 
   std::string text() const;
   static Note parse(const std::string& text, const std::string& path);  // throws bw::BadInput

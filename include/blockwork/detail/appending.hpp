@@ -9,7 +9,7 @@
 namespace bw::detail {
 
 struct EarlierOutput {
-  std::string stamp;  // differs from that of any other version; empty if there is no output
+  std::string stamp;  // its Edition::id, which is empty if there is no output
   std::string note;   // as its job gave it; empty if it has none
 };
 
@@ -19,16 +19,14 @@ EarlierOutput find_earlier_output(const std::string& path);
 struct Succession {
   // For the next job. It is kept with the output, and is printable ASCII without blanks.
   std::string note;
-  // If set, the job fails unless what it replaces has this stamp, or else has the same note, as it
-  // does if this job has been published before.
+  // That of the output which the job goes on from. The job counts this as what it has found there,
+  // and fails if the output has been removed since.
   std::optional<std::string> replaced_stamp{};
   // So many of that one's rows come first; for a field, positions along its first dimension. They
   // must have the same columns or variables. In Parquet, only a table of int64 can keep a part of a
   // row group.
   std::int64_t kept = 0;
   std::optional<std::string> note_in_fingerprint{};  // in place of `note`
-  // Gets the note of what the job is about to replace, and throws BadInput if that must stay.
-  std::function<void(const std::string& note)> check_replaced{};
 };
 
 // For a table or a field, once it has been declared, and before it is given to the job.

@@ -1,7 +1,7 @@
 #pragma once
 
 // An output that `finish` writes in one go, such as a picture. Like a table or a field, it appears
-// whole or not at all, and replaces only what is unchanged since a job wrote it. Link with
+// whole or not at all, and replaces only what a job wrote before this object was made. Link with
 // Blockwork::io.
 
 #include <blockwork/io/attributes.hpp>
@@ -29,6 +29,7 @@ class WholeFile {
 
  private:
   std::shared_ptr<io::Destination> destination_;
+  std::shared_ptr<Edition> found_;  // at first, or what it has written since
 };
 
 }  // namespace bw

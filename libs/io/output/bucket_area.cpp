@@ -54,6 +54,8 @@ class BucketArea final : public StagingArea {
     return found;
   }
 
+  Edition place() const override { return {url(), url()}; }
+
   // Every machine sees the store.
   void enter() override {
     if (destination_.context().tries_storage) try_rights();
@@ -138,7 +140,7 @@ class BucketArea final : public StagingArea {
   }
 
   // After a failure this worker's pieces travel in the log, so that each does not wait as long.
-  void store(std::span<const File> files, std::int64_t /*modified_s*/) override {
+  void store(std::span<const File> files) override {
     std::vector<File> objects(files.begin(), files.end());
     for (auto& [name, contents] : objects) name.insert(0, root());
     is_shared_ = false;
@@ -233,7 +235,8 @@ class BucketArea final : public StagingArea {
         .is_intact = [this, file](Scrutiny how) { return is_intact(destination_, *file, how); },
         .stamp = file->etag,
         .version = file->etag,
-        .note = [file] { return note_of(*file); }};
+        .note = [file] { return note_of(*file); },
+        .sealed_as = [this, file] { return sealed_as(destination_, *file); }};
   }
 
   std::optional<Occupant> occupying_store() const {
@@ -242,7 +245,8 @@ class BucketArea final : public StagingArea {
     return Occupant{.is_intact = std::bind_front(&StoreListing::is_intact, store),
                     .stamp = store->stamp(),
                     .version = store->version(),
-                    .root = store->objects.contains(root_metadata) ? store->etag_of_root() : ""};
+                    .sealed_as = [store] { return store->seal ? in_hex(*store->seal) : ""; },
+                    .is_unborn = !store->objects.contains(root_metadata)};
   }
 
   const Destination& destination_;

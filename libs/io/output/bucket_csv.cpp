@@ -107,6 +107,7 @@ class EitherWriter final : public OutputWriter {
     if (chosen_) chosen_->catch_up();
   }
   void seal() override { chosen().seal(); }
+  void reserve() override { chosen().reserve(); }
   void publish() override { chosen().publish(); }
 
  private:

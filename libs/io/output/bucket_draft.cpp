@@ -32,8 +32,8 @@ const fs::path& BucketDraft::path() {
 void BucketDraft::seal() {
   asking_the_store(destination_, [&] {
     check_alive();
-    replacement_.check();
-    if (is_sealed_) return;
+    if (is_sealed_) return replacement_.check();
+    replacement_.check_contents();
     if (!local_.empty()) send(local_);
     prepare();
     is_sealed_ = true;

@@ -30,6 +30,8 @@ std::unique_ptr<Draft> make_store_draft(const Destination& destination, std::str
 // Whether a single file is still what a job wrote.
 bool is_intact(const Destination& destination, const objects::Object& file, Scrutiny scrutiny);
 
+std::string sealed_as(const Destination& destination, const objects::Object& file);  // see Occupant
+
 // What the two kinds of draft have in common.
 class BucketDraft : public Draft {
  public:
@@ -43,7 +45,9 @@ class BucketDraft : public Draft {
 
  protected:
   virtual void send(const fs::path& local) = 0;
-  virtual void prepare() = 0;           // does all that leaves the earlier output as it is
+  // Does all that leaves the earlier output as it is. It checks the replacement once it has given
+  // the destination the draft's edition.
+  virtual void prepare() = 0;
   virtual std::string take_name() = 0;  // returns the stamp
 
   // Puts a part into the attempt, and checks it. Threads may call it at once. A part that

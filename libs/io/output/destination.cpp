@@ -60,7 +60,12 @@ std::size_t Destination::writing_threads() const {
 void Destination::check_for(const Provenance& provenance) {
   provenance_ = provenance;
   for (const auto& [name, value] : own_settings_) provenance_.settings[name] = value;
-  const std::string objection = objection_to_replacing(*this, Scrutiny::at_the_start);
+  area_->restore_occupant();
+  Replacement::Passed passed;
+  const std::string objection = objection_to_replacing(*this, Scrutiny::at_the_start, passed);
+  found_ = passed.edition;
+  allowed_.reset();
+  drafts_.clear();
   if (!objection.empty()) throw BadInput(fmt::format("cannot write {}: {}", path_, objection));
 }
 
@@ -76,6 +81,38 @@ void Destination::prepare(const OutputContext& context) {
     area_->leave(/*is_over=*/true);
   }
   context_.job = context.job;
+  // A dropped job may have published until it was fenced.
+  if (!found_ || !context.dropped_jobs.empty()) found_ = present_edition();
+}
+
+std::string Destination::present_edition() const {
+  const std::optional<Occupant> occupant = area_->occupant();
+  return occupant ? occupant->edition() : "";
+}
+
+Edition Destination::found() const {
+  Edition edition = area_->place();
+  edition.id = succession_.replaced_stamp.value_or(found_.value_or(""));
+  return edition;
+}
+
+std::vector<Edition> Destination::drafts() const {
+  std::vector<Edition> all;
+  for (const std::string& id : drafts_) all.emplace_back(area_->place()).id = id;
+  return all;
+}
+
+bool Destination::may_replace(const std::string& edition, bool is_lent) const {
+  if (edition.empty()) return succession_.replaced_stamp.value_or("").empty();
+  if (drafts_.contains(edition)) return true;
+  if (is_lent && edition.starts_with(Occupant::unsealed) && !(allowed_ && allowed_->is_published))
+    return !succession_.replaced_stamp;
+  return allowed_ ? allowed_->editions.contains(edition) : edition == found().id;
+}
+
+bool Destination::may_take_name() const {
+  const std::optional<Occupant> occupant = area_->occupant();
+  return occupant ? may_replace(occupant->edition(), occupant->is_lent) : may_replace("");
 }
 
 Attributes Destination::with_provenance(Attributes attributes) const {

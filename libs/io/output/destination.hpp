@@ -57,6 +57,15 @@ class Destination {
   const std::string& stamp_of_draft() const { return stamp_of_draft_; }
   void set_stamp_of_draft(std::string stamp) const { stamp_of_draft_ = std::move(stamp); }
 
+  // As those of Output. Until allow() is called, only what was found may be replaced.
+  Edition found() const;
+  std::vector<Edition> drafts() const;
+  void allow(Replaceable replaceable) { allowed_ = std::move(replaceable); }
+  void add_draft(std::string id) const { drafts_.insert(std::move(id)); }
+  // `edition` is empty for a vacant name. Replacing the equal of a draft loses nothing.
+  bool may_replace(const std::string& edition, bool is_lent = false) const;
+  bool may_take_name() const;
+
   // Adds the provenance to the attributes of a whole file.
   Attributes with_provenance(Attributes attributes) const;
 
@@ -69,6 +78,8 @@ class Destination {
   void check(bool succeeded) const;  // with errno for a reason
 
  private:
+  std::string present_edition() const;
+
   std::string path_;
   std::string author_;
   Format format_;
@@ -78,6 +89,9 @@ class Destination {
   detail::Succession succession_;
   detail::ErrandRunners runners_;
   std::unique_ptr<StagingArea> area_;
+  std::optional<std::string> found_;
+  std::optional<Replaceable> allowed_;
+  mutable std::set<std::string> drafts_;
   mutable std::string stamp_;
   mutable std::string stamp_of_draft_;
   mutable std::atomic<std::uint64_t> progress_ = 0;

@@ -4,12 +4,17 @@
 
 namespace bw::io {
 
-// The two phases of publishing, for a writer of any format.
+// The phases of publishing, for a writer of any format.
 class DraftWriter : public OutputWriter {
  public:
   void seal() final {
     if (draft_ == nullptr) draft_ = &complete();
     draft_->seal();
+  }
+
+  void reserve() final {
+    if (draft_ == nullptr) seal();
+    draft_->reserve();
   }
 
   void publish() final {

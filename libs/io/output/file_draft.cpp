@@ -104,8 +104,9 @@ class FileDraft final : public BucketDraft {
 
   void put_footer(const Bytes& rest_of_rows, const Bytes& footer) override {
     BW_REQUIRE(std::ranges::count(stored_, 0, &StoredPart::size) == 0);
-    put_range(std::ssize(stored_),
-              {parquet::sealed_last_part(destination_, stored_, rest_of_rows, footer)});
+    const Bytes last = parquet::sealed_last_part(destination_, stored_, rest_of_rows, footer);
+    destination_.add_draft(in_hex(parquet::seal_in_last_part(last, footer)));
+    put_range(std::ssize(stored_), {last});
   }
 
  private:
@@ -210,6 +211,7 @@ class FileDraft final : public BucketDraft {
 
   void prepare() override {
     if (has_footer_) {
+      replacement_.check();
       parts_.clear();
       for (const StoredPart& stored : stored_) parts_.push_back(stored.part);
       return keep_earlier_if_need_be();
@@ -224,11 +226,13 @@ class FileDraft final : public BucketDraft {
   void make_upload() {
     std::vector<Hash> hashes;
     for (const auto& [index, range] : ranges_) hashes.push_back(range.hash);
-    objects::Headers headers{{label_header, label_for(destination_, md5_of_parts(hashes))}};
-    const std::string& note = destination_.succession().note;
-    if (destination_.format() == Format::csv && !note.empty() && note.size() <= max_note_bytes) {
-      headers.insert(headers.end(), {note_header, note});
-    }
+    const std::string label = label_for(destination_, md5_of_parts(hashes));
+    objects::Headers headers{{label_header, label}};
+    std::string note = destination_.succession().note;
+    if (destination_.format() != Format::csv || note.size() > max_note_bytes) note.clear();
+    if (!note.empty()) headers.insert(headers.end(), {note_header, note});
+    destination_.add_draft(edition_id(destination_, label, note));
+    replacement_.check();
     begin_upload(std::move(headers));
     parts_.resize(ranges_.size());
     in_parallel(parts_.size(), requests_at_once, [&](std::size_t i) { add_to_upload(i); });
@@ -335,6 +339,15 @@ std::unique_ptr<Draft> make_file_draft(const Destination& destination, std::stri
 
 std::string note_of(const objects::Object& file) {
   return objects::send_one({"HEAD", file.url}, {}).header(note_header);
+}
+
+std::string sealed_as(const Destination& destination, const objects::Object& file) {
+  const objects::Reply reply = objects::send_one({"HEAD", file.url}, {});
+  const std::string label = reply.header(label_header);
+  if (!label.empty() || destination.format() != Format::parquet)
+    return edition_id(destination, label, reply.header(note_header));
+  const std::optional<Hash> seal = parquet::inner_seal_of(file);
+  return seal ? in_hex(*seal) : "";
 }
 
 bool is_intact(const Destination& destination, const objects::Object& file, Scrutiny scrutiny) {

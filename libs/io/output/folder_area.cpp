@@ -19,6 +19,7 @@
 #include "io/output/folder_displaced.hpp"
 #include "io/output/folder_draft.hpp"
 #include "io/output/folder_loan.hpp"
+#include "io/output/folder_rivals.hpp"
 #include "io/output/piece.hpp"
 
 namespace bw::io {
@@ -111,6 +112,20 @@ class FolderArea final : public StagingArea {
 
   std::optional<Occupant> occupant() const override {
     return occupant_of(destination_, target_, ownership_.owner);
+  }
+
+  // Machines that were made from one image have equal inodes on their own disks.
+  Edition place() const override {
+    const fs::path folder = target_.parent_path();
+    struct stat about {};
+    destination_.check(::stat(folder.c_str(), &about) == 0);
+    std::array<char, 256> host{};
+    if (!is_on_network(folder)) ::gethostname(host.data(), host.size() - 1);
+    return {target_, fmt::format("{}:{}/{}", host.data(), about.st_ino, output_name())};
+  }
+
+  void restore_occupant() const override {
+    restore_what_is_set_aside(destination_, target_, ownership_);
   }
 
   // If the marker cannot be made, nothing is staged.
@@ -241,7 +256,7 @@ class FolderArea final : public StagingArea {
            disk.f_bavail * disk.f_frsize >= min_free_bytes_for_copies;
   }
 
-  void store(std::span<const File> files, std::int64_t modified_s) override {
+  void store(std::span<const File> files) override {
     if (files.empty()) return;
     const fs::path folder = (root() / files.front().first).parent_path();
     if (!folders_.contains(folder)) make_folder_for_pieces(folder);
@@ -250,15 +265,10 @@ class FolderArea final : public StagingArea {
       for (const auto& [name, contents] : files) {
         opened.emplace_back(destination_, root() / name, O_WRONLY | O_CREAT | O_EXCL)
             .write(0, contents.text());
-        if (modified_s == 0) continue;
-        const std::array times{timespec{0, UTIME_OMIT}, timespec{modified_s, 0}};
-        ::futimens(opened.back().fd(), times.data());  // if that fails, the writer reads the file
       }
       // A commit may follow, and then the block that made them never runs this step again.
       for (const OpenFile& file : opened) file.sync();
       sync_directory(destination_, folder);
-      for (std::size_t i = 0; modified_s != 0 && i < files.size(); ++i)
-        read_back(opened[i], files[i]);
     } catch (const JobFailed&) {
       for (const auto& [name, contents] : files) ::unlink((root() / name).c_str());
       folders_.erase(folder);
@@ -319,14 +329,6 @@ class FolderArea final : public StagingArea {
       if (errno != ENOENT && errno != ESTALE) return false;
     }
     return false;
-  }
-
-  void read_back(const OpenFile& opened, const File& file) const {
-    const auto& [name, contents] = file;
-    ::posix_fadvise(opened.fd(), 0, 0, POSIX_FADV_DONTNEED);  // so that the server is asked
-    if (load(name, 0, contents.size() + 1).text() != contents.text()) {
-      destination_.fail("a piece was damaged as it was stored");
-    }
   }
 
   // A worker never makes the area itself: if that is gone, the job is over.

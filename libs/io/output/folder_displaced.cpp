@@ -12,16 +12,13 @@ namespace {
 
 // The note is the name of an empty file, so it needs no room and is never half written.
 constexpr std::string_view note_prefix = "expendable-";
-// It ends so if the earlier output is known to have changed. That is then kept without being read.
-constexpr std::string_view changed_suffix = "-changed";
 
 bool is_note(const std::string& name) { return name.starts_with(note_prefix); }
 
 bool is_expendable(const Destination& destination, const fs::path& path, const std::string& note) {
   const OutputListing found(destination, path);
   std::error_code gone;
-  return note.find(found.stamp()) != std::string::npos || fs::is_empty(path, gone) ||
-         (!note.ends_with(changed_suffix) && found.is_intact(Scrutiny::in_full));
+  return note.find(found.stamp()) != std::string::npos || fs::is_empty(path, gone);
 }
 
 void sync_folder_of(const fs::path& target) {
@@ -29,7 +26,8 @@ void sync_folder_of(const fs::path& target) {
   if (around) ::fsync(around.get());
 }
 
-// Returns false if an earlier output is still in the attempt, and nothing has its name.
+}  // namespace
+
 bool put_back(const fs::path& attempt, const fs::path& target) {
   const std::vector<std::string> names = names_in(attempt);
   // Without the note the attempt has been released, and half of a store may have been deleted.
@@ -44,12 +42,9 @@ bool put_back(const fs::path& attempt, const fs::path& target) {
   });
 }
 
-}  // namespace
-
 void note_expendable(const Destination& destination, const fs::path& attempt,
                      const std::string& stamp, const Replacement& replacement) {
-  const std::string note = fmt::format("{}{}-{}{}", note_prefix, stamp, replacement.condemned(),
-                                       replacement.must_keep() ? changed_suffix : "");
+  const std::string note = fmt::format("{}{}-{}", note_prefix, stamp, replacement.condemned());
   const OpenFile file(destination, attempt / note, O_WRONLY | O_CREAT);
   sync_directory(destination, attempt);
 }
@@ -62,7 +57,8 @@ Spared spare_displaced(const Destination& destination, const fs::path& attempt,
   if (note == names.end()) return spared;
   for (const std::string& name : names) {
     const fs::path path = attempt / name;
-    if (is_litter(name) || is_same_file(path, target) || is_expendable(destination, path, *note)) {
+    if (is_litter(name) || is_label_file(destination, name) || is_same_file(path, target) ||
+        is_expendable(destination, path, *note)) {
       continue;
     }
     // Another launcher may have released the attempt, and deleted half of an earlier store.
@@ -80,6 +76,7 @@ Spared spare_displaced(const Destination& destination, const fs::path& attempt,
 
 bool release_attempt(const Destination& destination, const fs::path& attempt,
                      const fs::path& target) {
+  if (!put_back(attempt, target)) return false;
   const Spared spared = spare_displaced(destination, attempt, target);
   for (const fs::path& kept : spared.kept) {
     const std::string line = fmt::format(
@@ -87,7 +84,7 @@ bool release_attempt(const Destination& destination, const fs::path& attempt,
         destination.path(), kept.native());
     std::fputs(line.c_str(), stderr);
   }
-  if (spared.error || !put_back(attempt, target)) return false;
+  if (spared.error) return false;
   for (const std::string& name : names_in(attempt)) {
     if (is_note(name)) ::unlink((attempt / name).c_str());
   }

@@ -5,7 +5,7 @@
 // writer first leaves a note there of what may be deleted, and whoever empties an attempt keeps all
 // else beside the output, as "displaced-*". Where names cannot be exchanged, the writer may
 // also die with the name vacant. Only then is the earlier output put back: it replaces nothing, so
-// even a fenced writer may do that.
+// even a fenced writer, or another job, may do that.
 
 #include "io/output/replacing.hpp"
 
@@ -17,6 +17,10 @@ inline constexpr std::string_view aside_prefix = "earlier";
 // Call it before the draft, which has that stamp, takes the name.
 void note_expendable(const Destination& destination, const fs::path& attempt,
                      const std::string& stamp, const Replacement& replacement);
+
+// Gives a vacant name back to the earlier output that was moved into the attempt. Returns false if
+// that is still there, and nothing has its name.
+bool put_back(const fs::path& attempt, const fs::path& target);
 
 struct Spared {
   std::vector<fs::path> kept;

@@ -6,7 +6,7 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
-#include <blockwork/errors.hpp>
+#include <blockwork/detail/draft_withdrawn.hpp>
 #include <mutex>
 #include <set>
 
@@ -16,6 +16,7 @@
 #include "io/output/files.hpp"
 #include "io/output/folder_displaced.hpp"
 #include "io/output/folder_loan.hpp"
+#include "io/output/folder_rivals.hpp"
 #include "io/output/folder_seal.hpp"
 #include "io/output/piece.hpp"
 #include "io/output/replacing.hpp"
@@ -23,7 +24,6 @@
 namespace bw::io {
 namespace {
 
-constexpr const char* name_in_attempt = "output.part";
 // A smaller file is read as quickly as another machine is asked.
 constexpr std::uint64_t min_bytes_for_an_errand = 256 << 10;
 
@@ -65,9 +65,7 @@ class FolderDraft final : public Draft {
         (::link((folder_.parent_path() / part.file).c_str(), place.c_str()) == 0 ||
          (errno == ENOENT && ::link((target_ / key).c_str(), place.c_str()) == 0))) {
       Linked linked{key, part};
-      if (part.modified_s != 0) linked.verified = size_and_time(part.size, {part.modified_s, 0});
-      if (linked.verified.empty() && part.size >= min_bytes_for_an_errand &&
-          destination_.runners().are_there())
+      if (part.size >= min_bytes_for_an_errand && destination_.runners().are_there())
         return verify_by_errand(std::move(linked));
       verify(linked);
       const std::lock_guard lock(mutex_);
@@ -104,15 +102,26 @@ class FolderDraft final : public Draft {
     destination_.set_stamp_of_draft(stamp_);
     replacement_.check();
     if (OutputListing(destination_, output_).stamp() == stamp_) return;
+    fail_if_withdrawn();
     destination_.fail(output_.native() +
                       " has vanished or changed; to write it again: blockwork resume");
+  }
+
+  // A writer brings its label only once it is marked. So each that is listed here is of a draft
+  // that is withdrawn below, or of an edition that is no newer than the one which is then checked.
+  void reserve() override {
+    if (stamp_.empty()) seal();
+    if (!earlier_labels_) {
+      earlier_labels_ = label_files_in(destination_, target_.parent_path());
+      mark_and_withdraw_rivals(destination_, folder_, target_);
+    }
+    seal();
   }
 
   // A label that is a file gets there first, and the earlier ones go last. They all move by way of
   // the attempt's folder, so a fenced writer moves none.
   void publish() override {
-    if (is_conditional()) withdraw_rivals();
-    seal();
+    reserve();
     note_expendable(destination_, folder_, stamp_, replacement_);
     const fs::path around = target_.parent_path();
     const std::vector<std::string> labels = label_files_in(destination_, folder_);
@@ -120,49 +129,38 @@ class FolderDraft final : public Draft {
       destination_.check(::rename((folder_ / label).c_str(), (around / label).c_str()) == 0);
       sync_directory(destination_, around);
     }
-    take_name();
+    try {
+      destination_.has_many_files() ? take_name_of_store() : take_name_of_file();
+    } catch (const JobFailed&) {
+      if (OutputListing(destination_, target_).stamp() != stamp_ && has_withdrawn_draft(folder_))
+        remove_labels(labels);
+      fail_if_withdrawn();
+      throw;
+    }
     spare_what_is_unchecked();
     destination_.set_stamp(stamp_);
     end_loan(target_);
     sync_directory(destination_, around);
-    if (labels.empty()) return;
-    for (const std::string& label : label_files_in(destination_, around)) {
-      // Anyone here can give a folder of ours such a name, but none can be renamed over a file.
-      const fs::path aside = folder_ / label;
-      if (label != labels.front() &&
-          Fd(::open(aside.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0600))) {
-        ::rename((around / label).c_str(), aside.c_str());
-      }
-    }
+    for (const std::string& label : labels) std::erase(*earlier_labels_, label);
+    remove_labels(*earlier_labels_);
   }
 
  private:
-  // Whether it may replace only certain outputs of other jobs, as an append may.
-  bool is_conditional() const {
-    return destination_.succession().replaced_stamp || destination_.succession().check_replaced;
-  }
-
-  // A rename has no condition, and a writer may stall between its check and its rename. So each
-  // marks its attempt, takes away the marked drafts of other jobs, and only then checks. Of two
-  // writers, one thus loses its draft or sees the other's output. The same append is no rival.
-  void withdraw_rivals() const {
-    constexpr std::string_view prefix = "publishing-";
-    const std::string mark = std::string(prefix) + short_hash(destination_.succession().note);
-    const OpenFile marked(destination_, folder_ / mark, O_WRONLY | O_CREAT);
-    for (const fs::path& attempt : attempts_of_all_jobs(target_)) {
-      if (attempt.parent_path().filename() == destination_.name_of_area()) continue;
-      for (const std::string& name : names_in(attempt)) {
-        if (name.starts_with(prefix) && name != mark)
-          destination_.check(withdraw_draft(attempt) || errno == EACCES);  // another account's
-      }
+  void remove_labels(const std::vector<std::string>& labels) const {
+    for (const std::string& label : labels) {
+      // Anyone here can give a folder of ours such a name, but none can be renamed over a file.
+      const fs::path aside = folder_ / label;
+      if (Fd(::open(aside.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0600)))
+        ::rename((target_.parent_path() / label).c_str(), aside.c_str());
     }
   }
 
-  void take_name() try {
-    destination_.has_many_files() ? take_name_of_store() : take_name_of_file();
-  } catch (const JobFailed&) {
-    if (is_conditional() && ::access(output_.c_str(), F_OK) != 0) seal();  // which says why
-    throw;
+  void fail_if_withdrawn() {
+    if (!has_withdrawn_draft(folder_)) return;
+    replacement_.check();  // The other job may have published by now.
+    throw detail::DraftWithdrawn(fmt::format(
+        "cannot write {}: another job was about to publish it too; to try again: blockwork resume",
+        destination_.path()));
   }
 
   // Returns the stamp.
@@ -176,7 +174,13 @@ class FolderDraft final : public Draft {
     for (const Linked& linked : linked_) {
       checked_[linked.key] = {{linked.part.size, linked.part.hash}, linked.verified};
     }
-    return OutputListing(destination_, output_).seal(checked_, kept_);
+    OutputListing draft(destination_, output_);
+    std::string stamp = draft.seal(checked_, kept_);
+    const std::string id = draft.sealed_as();
+    if (id.empty())
+      destination_.fail("it cannot be read back; to write it again: blockwork resume");
+    destination_.add_draft(id);
+    return stamp;
   }
 
   // A file of the store that is also a staged file.
@@ -246,6 +250,7 @@ class FolderDraft final : public Draft {
       std::ignore = ::link(aside.c_str(), target_.c_str());
       destination_.fail(std::generic_category().message(reason));
     }
+    ::unlink(output_.c_str());  // so that nobody takes this for a writer that has yet to publish
   }
 
   void take_name_of_store() const {
@@ -254,11 +259,15 @@ class FolderDraft final : public Draft {
     if (::renameat2(AT_FDCWD, output_.c_str(), AT_FDCWD, target_.c_str(), RENAME_EXCHANGE) == 0) {
       return;
     }
-    // The file system cannot exchange two names.
+    // The file system cannot exchange two names. Another job may put the earlier store back.
+    constexpr int max_tries = 10;
     const fs::path aside = folder_ / aside_prefix;
-    destination_.check(::access(output_.c_str(), F_OK) == 0 &&
-                       ::rename(target_.c_str(), aside.c_str()) == 0);
-    if (::rename(output_.c_str(), target_.c_str()) == 0) return;
+    for (int tries = 0; tries < max_tries; ++tries) {
+      destination_.check(::access(output_.c_str(), F_OK) == 0 &&
+                         ::rename(target_.c_str(), aside.c_str()) == 0);
+      if (::rename(output_.c_str(), target_.c_str()) == 0) return;
+      if (errno != ENOTEMPTY && errno != EEXIST) break;
+    }
     const int reason = errno;
     ::rename(aside.c_str(), target_.c_str());
     destination_.fail(std::generic_category().message(reason));
@@ -290,7 +299,8 @@ class FolderDraft final : public Draft {
   const fs::path target_;
   const fs::path output_ = folder_ / name_in_attempt;
   Replacement replacement_{destination_};
-  std::string stamp_;  // once it is sealed
+  std::string stamp_;                                       // once it is sealed
+  std::optional<std::vector<std::string>> earlier_labels_;  // once it is reserved
   KeptFiles kept_;
   std::mutex askers_mutex_;
   std::optional<TaskPool> askers_{std::in_place, 64};  // each only waits for another machine
@@ -307,24 +317,6 @@ class FolderDraft final : public Draft {
 std::unique_ptr<Draft> make_folder_draft(const Destination& destination, fs::path folder,
                                          fs::path target) {
   return std::make_unique<FolderDraft>(destination, std::move(folder), std::move(target));
-}
-
-std::vector<fs::path> attempts_of_all_jobs(const fs::path& target) {
-  const fs::path around = target.parent_path();
-  const std::string ending = short_hash(target.filename().native()) + "-staged";
-  std::vector<fs::path> attempts;
-  for (const std::string& area : names_in(around)) {
-    if (!area.ends_with(ending)) continue;
-    for (const std::string& name : names_in(around / area)) {
-      if (!name.starts_with(pieces_prefix)) attempts.push_back(around / area / name);
-    }
-  }
-  return attempts;
-}
-
-bool withdraw_draft(const fs::path& folder) {
-  const fs::path withdrawn = folder / ("withdrawn-" + random_word());
-  return ::rename((folder / name_in_attempt).c_str(), withdrawn.c_str()) == 0 || errno == ENOENT;
 }
 
 std::optional<Occupant> occupant_of(const Destination& destination, const fs::path& target,
@@ -353,7 +345,8 @@ std::optional<Occupant> occupant_of(const Destination& destination, const fs::pa
                   .version = listing->version(),
                   .is_lent = is_lent(target, owner, listing->stamp()),
                   .recorded_seal = std::bind_front(&OutputListing::recorded_seal, listing),
-                  .note = std::bind_front(&OutputListing::note, listing)};
+                  .note = std::bind_front(&OutputListing::note, listing),
+                  .sealed_as = std::bind_front(&OutputListing::sealed_as, listing)};
 }
 
 }  // namespace bw::io

@@ -18,13 +18,6 @@ struct ChecksumErrand {
 std::unique_ptr<Draft> make_folder_draft(const Destination& destination, fs::path folder,
                                          fs::path target);
 
-// Gives the draft in an attempt's folder a name from which its writer does not publish. Returns
-// false on failure, and then errno says why.
-bool withdraw_draft(const fs::path& folder);
-
-// The folders in which the writers of any job may have a draft for that output.
-std::vector<fs::path> attempts_of_all_jobs(const fs::path& target);
-
 // What has the name `target`, without following a link. `owner` is that of the files that we make.
 std::optional<Occupant> occupant_of(const Destination& destination, const fs::path& target,
                                     uid_t owner);

@@ -226,12 +226,30 @@ bool OutputListing::is_intact(Scrutiny scrutiny) const {
   if (labels.empty()) return false;
   const auto has_same_time = [&](auto& label) { return label.ends_with(tail_of_label()); };
   if (goes_by_times && std::ranges::any_of(labels, has_same_time)) return true;
+  return !label_of_contents(labels).empty();
+}
+
+std::string OutputListing::label_of_contents(const std::vector<std::string>& labels) const {
   std::map<int, std::optional<Hash>> seals;  // by format
-  return std::ranges::any_of(labels, [&](const std::string& label) {
+  for (const std::string& label : labels) {
     const int format = format_of_seal(label);
     if (!seals.contains(format)) seals[format] = seal_in_format(format);
-    return seals[format] && label.starts_with(in_hex(*seals[format]));
-  });
+    if (seals[format] && label.starts_with(in_hex(*seals[format]))) return label;
+  }
+  return "";
+}
+
+std::string OutputListing::own_label() const {
+  std::vector<std::string> labels = labels_of(destination_, output_);
+  const auto has_other_time = [&](auto& label) { return !label.ends_with(tail_of_label()); };
+  if (!std::ranges::all_of(labels, has_other_time)) std::erase_if(labels, has_other_time);
+  return labels.size() == 1 ? labels.front() : label_of_contents(labels);
+}
+
+std::string OutputListing::sealed_as() const {
+  if (is_store()) return recorded_seal();
+  const std::string label = own_label();
+  return edition_id(destination_, label.substr(0, label.find('-')), note());
 }
 
 std::string OutputListing::recorded_seal() const {
@@ -251,13 +269,9 @@ std::string OutputListing::note() const {
   std::string text(max_bytes, '\0');
   const ssize_t size = ::lgetxattr(output_.c_str(), attribute_for_note, text.data(), text.size());
   if (size > 0) return text.substr(0, size);
-  const std::vector<std::string> labels = label_files_in(destination_, output_.parent_path());
-  for (const std::string& label : labels) {
-    if (labels.size() > 1 && !label.ends_with(tail_of_label())) continue;
-    return std::string(
-        read_plainly(output_.parent_path() / label, 0, max_bytes).value_or(Bytes()).text());
-  }
-  return "";
+  const fs::path label =
+      output_.parent_path() / (prefix_of_label_files(destination_) + own_label());
+  return std::string(read_plainly(label, 0, max_bytes).value_or(Bytes()).text());
 }
 
 std::optional<KeptFiles> OutputListing::keep(std::span<const std::string> names) const {
@@ -320,6 +334,10 @@ std::string OutputListing::seal(const CheckedFiles& checked, const KeptFiles& ke
   }
   file.sync();
   return stamp();
+}
+
+bool is_label_file(const Destination& destination, const std::string& name) {
+  return name.starts_with(prefix_of_label_files(destination));
 }
 
 std::vector<std::string> label_files_in(const Destination& destination, const fs::path& folder) {

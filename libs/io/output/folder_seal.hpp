@@ -33,6 +33,7 @@ class OutputListing {
 
   bool is_intact(Scrutiny scrutiny) const;
   std::string recorded_seal() const;  // empty unless it has just one
+  std::string sealed_as() const;      // see Occupant
   std::string note() const;           // of a CSV
 
   // It reads only the other files. Gives nothing if a file is absent, or cannot be read.
@@ -59,6 +60,11 @@ class OutputListing {
   std::optional<Hash> seal_in_format(int format) const;
 
   std::string tail_of_label() const;
+  // Of a single file. Beside it may be the labels of other editions, which are about to take its
+  // name or have had it. The first reads the file, and the second does so only if its time says
+  // nothing.
+  std::string label_of_contents(const std::vector<std::string>& labels) const;
+  std::string own_label() const;
   std::string seal_file() const;  // of a Parquet folder; empty unless it has just one
 
   const Destination& destination_;
@@ -69,6 +75,7 @@ class OutputListing {
   bool is_complete_ = true;
 };
 
+bool is_label_file(const Destination& destination, const std::string& name);
 // The files in `folder` that are labels for the destination's name.
 std::vector<std::string> label_files_in(const Destination& destination, const fs::path& folder);
 

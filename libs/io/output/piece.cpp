@@ -18,7 +18,6 @@ struct Receipt {
   std::uint64_t serial = 0;  // with the folder, it makes the piece's hash unlike any other's
   std::vector<std::pair<std::uint64_t, Hash>> parts;  // the size and the checksum of each
   Hash contents{};  // of a copy in a folder, since a checksum there cannot stand for the bytes
-  std::int64_t modified_s = 0;
 };
 
 struct LoggedPiece {
@@ -69,12 +68,7 @@ Piece open_piece(const Bytes& piece) {
   const Hash name = hash_of(piece);
   for (std::uint64_t offset = 0; const auto& [size, hash] : logged.receipt->parts) {
     const std::size_t file = logged.use == Use::adopt ? opened.parts.size() : 0;
-    opened.parts.push_back({{},
-                            name_of_file(*logged.receipt, name, file),
-                            offset,
-                            size,
-                            hash,
-                            logged.receipt->modified_s});
+    opened.parts.push_back({{}, name_of_file(*logged.receipt, name, file), offset, size, hash});
     if (logged.use == Use::copy) offset += size;
   }
   return opened;
@@ -124,11 +118,6 @@ Bytes PieceStager::stage(const Destination& destination, Bytes piece, const Piec
   if (logged.use == Use::copy && !area.is_worth_copying(piece.size())) return piece;
   if (folder_.empty()) folder_ = prefix_of_folders(destination.context().run) + random_word();
   Receipt& receipt = logged.receipt.emplace(Receipt{origin, folder_, pieces_++, {}});
-  // A later write must give the file another time, even where times are rounded to two seconds. The
-  // writer always reads a chunk of Zarr, which has no checksum for its readers as Parquet's pages
-  // do.
-  if (logged.use == Use::adopt && destination.format() == Format::parquet)
-    receipt.modified_s = std::time(nullptr) / 2 * 2 - 2;
   std::vector<Bytes> contents = std::exchange(logged.parts, {});
   for (const Bytes& part : contents) receipt.parts.emplace_back(part.size(), area.checksum(part));
   if (logged.use == Use::copy) {
@@ -141,7 +130,7 @@ Bytes PieceStager::stage(const Destination& destination, Bytes piece, const Piec
   std::vector<StagingArea::File> files;
   for (Bytes& one : contents) files.emplace_back(name_of_file(receipt, name, files.size()), one);
   try {
-    area.store(files, receipt.modified_s);
+    area.store(files);
   } catch (const JobFailed&) {
     return piece;
   }

@@ -1,12 +1,9 @@
 #include "io/output/replacing.hpp"
 
-#include "io/output/succession.hpp"
-
 namespace bw::io {
-namespace {
 
-std::string objection(const Destination& destination, Scrutiny scrutiny,
-                      Replacement::Passed& passed) {
+std::string objection_to_replacing(const Destination& destination, Scrutiny scrutiny,
+                                   Replacement::Passed& passed) {
   passed.stamp.clear();
   passed.edition.clear();
   passed.is_lent = false;
@@ -28,18 +25,22 @@ std::string objection(const Destination& destination, Scrutiny scrutiny,
       passed = {occupant->version, occupant->stamp, occupant->is_lent, occupant->edition()};
       return "";
     }
-    if (occupant->is_lent) return "";  // It is not condemned, so the writer keeps it.
+    if (occupant->is_lent) {  // It is not condemned, so the writer keeps it.
+      passed.edition = occupant->edition();
+      return "";
+    }
     failed = occupant->version;
   }
   return "it exists and is not an earlier " + destination.author() +
          "'s output, or has been edited since; remove it, or choose another path";
 }
 
-}  // namespace
-
-std::string objection_to_replacing(const Destination& destination, Scrutiny scrutiny) {
-  Replacement::Passed passed;
-  return objection(destination, scrutiny, passed);
+void fail_as_superseded(const Destination& destination) {
+  destination.fail(destination.succession().replaced_stamp
+                       ? "another job or program has changed it since this job began to append to "
+                         "it; start a new job"
+                       : "another job has written it since this job began, and that output is "
+                         "kept; to write this job's, move it away and give: blockwork resume");
 }
 
 std::string name_for_displaced(const fs::path& output) {
@@ -47,13 +48,17 @@ std::string name_for_displaced(const fs::path& output) {
 }
 
 // Files that are kept need not be read: the new seal fails if the earlier one would have.
-void Replacement::check() {
+void Replacement::check_contents() {
+  destination_.area().restore_occupant();
   const bool keeps_files = destination_.has_many_files() && destination_.succession().kept > 0;
-  const std::string reason =
-      objection(destination_, keeps_files ? Scrutiny::at_the_start : Scrutiny::in_full, passed_);
+  const std::string reason = objection_to_replacing(
+      destination_, keeps_files ? Scrutiny::at_the_start : Scrutiny::in_full, passed_);
   if (!reason.empty()) destination_.fail(reason);
-  check_succession(destination_, passed_.edition);
-  if (!passed_.edition.empty()) check_note_of_replaced(destination_);
+}
+
+void Replacement::check() {
+  check_contents();
+  if (!destination_.may_replace(passed_.edition, passed_.is_lent)) fail_as_superseded(destination_);
 }
 
 }  // namespace bw::io

@@ -5,16 +5,13 @@
 
 namespace bw::io {
 
-// The one rule for every output: a job replaces only what is unchanged since a job wrote it under
-// that name, and never its own input. Returns why what now has the output's name must stay, and the
-// remedy; or nothing.
-std::string objection_to_replacing(const Destination& destination, Scrutiny scrutiny);
-
 // A new name for a version of that output which is kept beside it. It has an ending of its own, or
 // a pattern such as "*.nc" would give a later job both versions as its input.
 std::string name_for_displaced(const fs::path& output);
 
-// A writer asks the same when it seals its draft, and again just before that takes its name.
+// The one rule for every output: a job replaces only what is unchanged since a job wrote it under
+// that name, only the edition that it found or has made itself, and never its own input. A writer
+// asks when it seals its draft, and again just before that takes its name.
 class Replacement {
  public:
   explicit Replacement(const Destination& destination) : destination_(destination) {}
@@ -22,6 +19,8 @@ class Replacement {
   // Throws JobFailed if there is an objection. It reads the earlier output only if that has been
   // touched since the last call.
   void check();
+  // The same, for a draft whose own edition is not known yet. It lets any edition pass.
+  void check_contents();
 
   // The stamp of the earlier output that the last check() has allowed to go. Empty if it found
   // none.
@@ -42,5 +41,12 @@ class Replacement {
   const Destination& destination_;
   Passed passed_;
 };
+
+// Returns why what now has the output's name must stay whatever its edition, and the remedy; or
+// nothing.
+std::string objection_to_replacing(const Destination& destination, Scrutiny scrutiny,
+                                   Replacement::Passed& passed);
+
+[[noreturn]] void fail_as_superseded(const Destination& destination);
 
 }  // namespace bw::io

@@ -15,6 +15,12 @@ Hash seal_of(const Destination& destination, const FileHashes& files) {
 
 std::string in_hex(Hash hash) { return fmt::format("{:016x}{:016x}", hash.high, hash.low); }
 
+std::string edition_id(const Destination& destination, const std::string& seal,
+                       const std::string& note) {
+  if (seal.empty() || note.empty() || destination.format() != Format::csv) return seal;
+  return in_hex(sha256_of(to_bytes(seal, note)));
+}
+
 std::string line_for(Hash seal) {
   std::string line = fmt::format("\n{:064b}{:064b}\n", seal.high, seal.low);
   std::ranges::replace(line, '0', ' ');

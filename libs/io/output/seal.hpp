@@ -17,6 +17,11 @@ using FileHashes = std::map<std::string, Hash>;  // by the files' names within t
 Hash seal_of(const Destination& destination, const FileHashes& files);
 std::string in_hex(Hash hash);
 
+// The Edition::id of an output with that seal. The note of a CSV is no part of its contents, but
+// tells apart two catalogs that differ only in snapshots without rows.
+std::string edition_id(const Destination& destination, const std::string& seal,
+                       const std::string& note = "");
+
 // A Zarr store keeps its seal after the JSON of its root, as a line of blanks and tabs that no
 // reader minds. So it survives any copy, and the attributes do not depend on the storage.
 std::string line_for(Hash seal);

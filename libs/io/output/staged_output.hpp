@@ -126,6 +126,17 @@ class StagedOutput : public Interface,
     return occupant && !occupant->is_empty;
   }
 
+  Edition found() const final { return destination_.found(); }
+  std::vector<Edition> drafts() const final { return destination_.drafts(); }
+  void allow(const Replaceable& replaceable) final {
+    Replaceable all = replaceable;
+    if (!all.summary.empty())
+      all.editions.insert(Occupant::unsealed + from_bytes<OutputSummary>(all.summary).stamp);
+    destination_.allow(std::move(all));
+  }
+
+  bool may_take_name() const final { return destination_.may_take_name(); }
+
   void lend() final { destination_.area().lend(); }
 
   void take_back(const std::function<void()>& confirm) final {

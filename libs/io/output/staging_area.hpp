@@ -23,7 +23,6 @@ struct Part {
   std::uint64_t offset = 0;
   std::uint64_t size = 0;
   Hash hash{};
-  std::int64_t modified_s = 0;  // the time that its maker gave that file; see StagingArea::store
 };
 
 struct Slice {
@@ -54,11 +53,16 @@ struct Occupant {
   bool is_lent = false;
   std::function<std::string()> recorded_seal{};  // in a folder; see detail::Sealed
   std::function<std::string()> note{};  // of a CSV, which has no place for it; see succession.hpp
-  // Of a store in a bucket, whose stamp changes step by step while it is replaced: the ETag of its
-  // root, which says what readers see. It is empty until there is a root.
-  std::optional<std::string> root{};
+  // What its seal says that it is; see edition_id(). It is empty if it has no seal.
+  std::function<std::string()> sealed_as{};
+  bool is_unborn = false;  // a store in a bucket that has no root yet, so that no reader sees it
 
-  std::string edition() const { return is_empty ? "" : root.value_or(stamp); }
+  static constexpr const char* unsealed = "unsealed-";
+  std::string edition() const {
+    if (is_empty || is_unborn) return "";
+    const std::string id = sealed_as ? sealed_as() : "";
+    return id.empty() ? unsealed + stamp : id;
+  }
 };
 
 // The output while it is being made in an attempt. Nobody else writes to it, and nobody can open it
@@ -97,8 +101,9 @@ class Draft {
   virtual void keep(std::span<const std::string> /*keys*/) { BW_REQUIRE(false); }
   virtual bool keep_range(std::int64_t /*index*/, std::int64_t /*offset*/) { return false; }
 
-  // As those of OutputWriter. Both ask whether replacing.hpp allows it.
+  // As those of OutputWriter. All ask whether replacing.hpp allows it.
   virtual void seal() = 0;
+  virtual void reserve() { seal(); }
   virtual void publish() = 0;
 };
 
@@ -108,6 +113,9 @@ class StagingArea {
 
   virtual std::string output_name() const = 0;  // without its folder
   virtual std::optional<Occupant> occupant() const = 0;
+  virtual Edition place() const = 0;  // without an id
+  // Gives a vacant name back to an output that some writer has only moved aside.
+  virtual void restore_occupant() const {}
   virtual Hash checksum(const Bytes& bytes) const = 0;  // of a staged part
   virtual std::size_t threads() const = 0;  // that a writer needs to keep the storage busy
 
@@ -147,10 +155,9 @@ class StagingArea {
   virtual bool is_worth_copying(std::uint64_t bytes) const = 0;
 
   // Makes these files durable. A name is a folder, a slash and the file's own name, and is never
-  // used again. If `modified_s` is not 0, files in a folder are read back and get that time. A
-  // writer then need not read one that still has it.
+  // used again.
   using File = std::pair<std::string, Bytes>;
-  virtual void store(std::span<const File> files, std::int64_t modified_s) = 0;
+  virtual void store(std::span<const File> files) = 0;
 };
 
 std::string random_word();

@@ -125,6 +125,9 @@ class StoreDraft final : public BucketDraft {
   }
 
   void prepare() override {
+    for (const ChunkKeys keys : {ChunkKeys::usual, ChunkKeys::bare})
+      destination_.add_draft(in_hex(lay_out(keys)));
+    if (!destination_.may_take_name()) fail_as_superseded(destination_);
     const StoreListing found = claim();
     for (const auto& [key, object] : found.objects) last_seen_[key] = object.etag;
     for (const auto& [key, object] : found.tombstones) last_seen_[key] = object.etag;

@@ -5,9 +5,7 @@
 #include <blockwork/io/dataset.hpp>
 #include <blockwork/io/table_reader.hpp>
 
-#include "io/output/files.hpp"
-#include "io/output/folder_displaced.hpp"
-#include "io/output/folder_draft.hpp"
+#include "io/output/replacing.hpp"
 
 namespace bw {
 namespace io {
@@ -28,67 +26,53 @@ bool has_own_note(const Destination& destination) try {
   return false;
 }
 
-// Where names cannot be exchanged, a writer moves the earlier output aside first. If it has died
-// just then, a job must not take the vacant name for that of a new output.
-void refuse_if_set_aside(const Destination& destination) {
-  if (destination.is_in_bucket()) return;
-  const fs::path target = fs::absolute(behind_links(destination.path()));
-  for (const fs::path& attempt : attempts_of_all_jobs(target)) {
-    for (const std::string& name : names_in(attempt)) {
-      if (!name.starts_with(aside_prefix)) continue;
-      throw BadInput(
-          fmt::format("cannot append to {0}: a job was stopped while it replaced it; put it "
-                      "back: mv '{1}' '{0}'",
-                      destination.path(), (attempt / name).native()));
-    }
-  }
-}
-
 }  // namespace
 
-void check_succession(const Destination& destination, const std::string& edition) {
-  if (destination.succession().replaced_stamp.value_or(edition) == edition) return;
-  if (has_own_note(destination)) return;
-  destination.fail(
-      "another job or program has changed it since this job began to append to it; start a new "
-      "job");
-}
-
-void check_note_of_replaced(const Destination& destination) try {
-  const auto& check = destination.succession().check_replaced;
-  if (!check) return;
-  if (const auto occupant = destination.area().occupant()) check(note_of(destination, *occupant));
-} catch (const BadInput& error) {
-  destination.fail(error.what());
-}
-
+// An output with this job's note may be that of the same append. That is known once the draft is
+// sealed: the two must then be equal.
 void copy_earlier_output(const Destination& destination, const std::function<void()>& copy) try {
   if (destination.succession().kept == 0) return;
-  check_succession(destination, destination.area().occupant().value_or(Occupant()).edition());
+  const auto check = [&] {
+    destination.area().restore_occupant();
+    if (!destination.may_take_name() && !has_own_note(destination)) fail_as_superseded(destination);
+  };
+  check();
   copy();
+  check();
 } catch (const BadInput& error) {
   destination.fail(error.what());
 }
 
 }  // namespace io
 
-detail::EarlierOutput detail::find_earlier_output(const std::string& path) {
-  const io::Destination destination(path);
+namespace {
+
+detail::EarlierOutput find_earlier(const io::Destination& destination, int tries_left) {
+  const std::string& path = destination.path();
+  destination.area().restore_occupant();
   const std::optional<io::Occupant> occupant = destination.area().occupant();
-  if (!occupant || (occupant->obstacle.empty() && occupant->edition().empty())) {
-    io::refuse_if_set_aside(destination);
-    return {};
-  }
+  if (!occupant || (occupant->obstacle.empty() && occupant->edition().empty())) return {};
   if (!occupant->obstacle.empty()) {
     throw BadInput(fmt::format("cannot append to {}: {}", path, occupant->obstacle));
   }
   if (!occupant->is_intact(io::Scrutiny::at_the_start)) {
+    // Another job may have published while it was being read.
+    if (destination.area().occupant().value_or(io::Occupant()).version != occupant->version &&
+        tries_left > 1)
+      return find_earlier(destination, tries_left - 1);
     throw BadInput(fmt::format(
         "cannot append to {}: no job wrote it under that name, or it has been edited since; move "
         "it away, and run on the whole record",
         path));
   }
   return {occupant->edition(), io::note_of(destination, *occupant)};
+}
+
+}  // namespace
+
+detail::EarlierOutput detail::find_earlier_output(const std::string& path) {
+  constexpr int max_tries = 10;
+  return find_earlier(io::Destination(path), max_tries);
 }
 
 void detail::record_own_setting(Output& output, const std::string& name, const std::string& value) {

@@ -19,12 +19,6 @@ class Successor {
   ~Successor() = default;
 };
 
-// Throws JobFailed if the job may not replace that Occupant::edition, which is empty for no output.
-void check_succession(const Destination& destination, const std::string& edition);
-
-// Throws JobFailed if Succession::check_replaced objects to the output that is there.
-void check_note_of_replaced(const Destination& destination);
-
 // Calls `copy` if the output keeps anything. That reads the earlier output as if it were input.
 void copy_earlier_output(const Destination& destination, const std::function<void()>& copy);
 

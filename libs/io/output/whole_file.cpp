@@ -15,6 +15,8 @@ WholeFile::WholeFile(const std::string& path, const Provenance& provenance,
                      const std::string& author)
     : destination_(std::make_shared<io::Destination>(path, author)) {
   destination_->check_for(provenance);
+  found_ = std::make_shared<Edition>(destination_->found());
+  detail::announce_file(found_);
 }
 
 Attributes WholeFile::attributes() const { return destination_->with_provenance({}); }
@@ -45,7 +47,12 @@ void WholeFile::write(const std::function<void(const std::string&)>& fill) const
       }
     }
     io::OpenFile(*destination_, draft->path(), O_RDONLY).sync();
+    destination_->allow(role.agree ? role.agree(*found_, {}) : Replaceable{{found_->id}});
+    draft->seal();
+    if (role.agree) role.agree(*found_, destination_->drafts());
     draft->publish();
+    if (const auto own = area.occupant(); own && own->stamp == destination_->stamp())
+      found_->id = own->edition();
   } catch (...) {
     clean_up();
     throw;

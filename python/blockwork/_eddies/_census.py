@@ -108,9 +108,11 @@ def _run(source: _census_input.CensusInput, own: dict[str, Any], options: dict[s
     run_options, paths = _options.run_options(options), list(map(_identity.absolute, source.paths))
     description = source.description
     with description.sampling() if description else contextlib.nullcontext():
+        is_noted = any(own.get(name) for name in ("append", "labels", "links"))
         plan = _engine.Census.declare([*map(os.fsencode, [*paths, *_options.as_words(own)])],
                                       description and description.for_engine(), os.fsencode(sys.executable),
-                                      reads_all_headers, run_options)
+                                      reads_all_headers, run_options,
+                                      description.digest_of_cells() if description and is_noted else "")
     for line in plan.announcements(run_options):
         with contextlib.suppress(BrokenPipeError):  # Ctrl-C ends a `tee` too
             print(f"blockwork: {_census_keywords.with_keywords(line.decode(errors='replace'))}", file=sys.stderr)

@@ -17,7 +17,7 @@ from typing import Any
 import numpy as np
 
 from .. import _engine
-from .._fingerprint._digest import digest_of
+from .._fingerprint._digest import as_input, digest_of
 from .._reading import _urls
 from .._reading._description import Role, header_of
 from .._errors import BadInput
@@ -240,6 +240,12 @@ class Description:
             _engine.supplied_file("Dataset" + (f"-{number + 1}" if number else ""), self._about_files(),
                                   [(*header, cells.supplier()) for header, cells in self._headers(variables)])
             for number, variables in enumerate(self._files.values())])
+
+    def digest_of_cells(self) -> str:
+        """By this an append knows the outputs that were made from the same Dataset."""
+        return digest_of([as_input(cells.source) if isinstance(cells, Lazy) else cells.source
+                          for file in map(self._headers, self._files.values()) for _, cells in file
+                          if isinstance(cells, (Lazy, InMemory))])
 
     def declare_in(self, job: Any) -> None:
         """Makes the lazy fields the job's input, and puts all else into its fingerprint."""

@@ -31,6 +31,12 @@ void discard(Output& output, const std::string& attempt) { output.erase(output.f
 
 }  // namespace
 
+std::vector<Edition> editions_found(const Outputs& outputs) {
+  std::vector<Edition> found;
+  for (const std::shared_ptr<Output>& output : outputs) found.push_back(output->found());
+  return found;
+}
+
 Attempts::Attempts(Outputs outputs, const std::string& machine, std::uint64_t process)
     : outputs_(std::move(outputs)),
       machine_tag_(fmt::format("-{:016x}-", digest_of(to_bytes(machine)))),

@@ -14,6 +14,8 @@ namespace bw {
 
 using Outputs = std::vector<std::shared_ptr<Output>>;
 
+std::vector<Edition> editions_found(const Outputs& outputs);
+
 // Its calls throw JobFailed, unless they are marked otherwise.
 class Attempts {
  public:

@@ -2,7 +2,7 @@
 
 #include <fmt/format.h>
 
-#include <blockwork/errors.hpp>
+#include <blockwork/detail/draft_withdrawn.hpp>
 #include <ranges>
 
 namespace bw {
@@ -35,6 +35,7 @@ Publisher::Publisher(Job job, std::uint64_t process, Attempts& attempts, Registe
       attempts_(attempts),
       host_(host),
       lease_(registers, role_in(job_.run), job_.machine, process),
+      editions_(registers, {job_.run, job_.fresh_starts, job_.is_on_one_host}),
       has_head_start_(job_.is_first_holder && !attempts.own().empty()) {}
 
 Publisher::Status Publisher::step() {
@@ -43,6 +44,8 @@ Publisher::Status Publisher::step() {
       return look();
     case Stage::claiming:
       return claim();
+    case Stage::recalling:
+      return recall();
     case Stage::confirming:
       return confirm();
     case Stage::recording:
@@ -77,18 +80,20 @@ Publisher::Status Publisher::look() {
   }
   const bool is_free = latest < job_.epoch ? job_.is_first_holder : lease_.is_done();
   if (!is_free && !lease_.has_lapsed(host_.now()) && !takes_role_back()) return Status::waiting;
-  if (is_published && job_.may_be_superseded && !finds_no_later_file()) return Status::waiting;
+  if (is_published && !limit_replacing()) return Status::unanswered;
+  if (is_published && !finds_no_later_file()) return Status::waiting;
   attempts_.begin(job_.epoch);
   return go_to(Stage::claiming);
 }
 
-// A claimant that died may have written a missing file again, and not recorded it. That cannot be
-// told from a later job's file, so it is refused too. But a refusal counts only if nobody has
-// claimed the role meanwhile.
+// The writer would refuse such a file too, but its pieces may be gone by now. A refusal counts only
+// if nobody has claimed the role meanwhile, and so perhaps published a draft that is news here.
 bool Publisher::finds_no_later_file() try {
   const std::vector<Bytes> summaries = note_of(*publication()).summaries;
-  for (std::size_t i = 0; i < summaries.size(); ++i)
-    refuse_if_superseded(*attempts_.outputs().at(i), summaries[i]);
+  for (std::size_t i = 0; i < summaries.size(); ++i) {
+    const Output& output = *attempts_.outputs().at(i);
+    if (!output.may_take_name()) refuse_if_superseded(output, summaries[i]);
+  }
   return true;
 } catch (const JobFailed&) {
   if (lease_.refresh(host_.now()) == Answer::no) throw;
@@ -113,11 +118,28 @@ Publisher::Status Publisher::claim() {
   return go_to(Stage::fencing);
 }
 
+// The other attempts are fenced by now, so the log has every draft that can have taken a name.
+Publisher::Status Publisher::recall() {
+  return limit_replacing() ? go_to(Stage::writing) : Status::unanswered;
+}
+
+bool Publisher::limit_replacing() {
+  const Outputs& outputs = attempts_.outputs();
+  const std::vector<Edition> found = editions_found(outputs);
+  if (!outputs.empty() && !editions_.note(found)) return false;
+  for (std::size_t i = 0; i < outputs.size(); ++i) {
+    Replaceable replaceable = editions_.replaceable_at(found[i], is_published());
+    if (is_published()) replaceable.summary = note_of(*publication()).summaries.at(i);
+    outputs[i]->allow(replaceable);
+  }
+  return true;
+}
+
 Publisher::Status Publisher::work() {
   try {
     if (stage_ == Stage::fencing) {
       attempts_.fence_others(job_.epoch);
-      return go_to(Stage::writing);
+      return go_to(Stage::recalling);
     }
     if (stage_ == Stage::writing) {
       host_.write(attempts_.own(), keep_what_is_published());
@@ -133,6 +155,12 @@ Publisher::Status Publisher::work() {
     // coordinator to tell whether the commit needs that stripe too.
     if (finding_ != Finding::none && dynamic_cast<const StripeLost*>(&loss) != nullptr)
       finding_ = Finding::holder_lost;
+    return go_to(Stage::failing);
+  } catch (const detail::DraftWithdrawn&) {
+    // Two jobs may each have withdrawn the other's draft. The next try fails if the other has won.
+    constexpr int max_times_withdrawn = 8;
+    if (++times_withdrawn_ <= max_times_withdrawn) return give_way();
+    failure_ = std::current_exception();
     return go_to(Stage::failing);
   } catch (const JobFailed&) {
     failure_ = std::current_exception();
@@ -156,9 +184,13 @@ std::vector<bool> Publisher::keep_what_is_published() {
   return is_kept;
 }
 
-// Safety does not rest on this. It spares a second copy where the successor has another disk, and
-// so cannot fence this launcher.
+// Safety does not rest on the look at the role. It spares a second copy where the successor has
+// another disk, and so cannot fence this launcher.
 Publisher::Status Publisher::confirm() {
+  std::vector<Edition> drafts;
+  for (const auto& output : attempts_.outputs())
+    std::ranges::move(output->drafts(), std::back_inserter(drafts));
+  if (!drafts.empty() && !editions_.note({}, drafts)) return Status::unanswered;
   if (!refresh()) return Status::unanswered;
   if (lease_.is_held()) return go_to(Stage::publishing);
   return has_head_start_ ? go_to(Stage::looking) : give_way();

@@ -6,7 +6,8 @@
 // attempts, seals every output, publishes them, gives the program its result, and then records in
 // the ledger that it is done. An attempt exists before its claim, so whoever claims later finds it
 // and fences it. Only the latest claim can be recorded as done. So once the ledger says that the
-// job is published, no earlier attempt can take effect any more.
+// job is published, no earlier attempt can take effect any more. What an attempt may replace is for
+// edition_log.hpp to say.
 //
 // If a staged piece is lost, the result may be declared void instead, by an entry in the same
 // chain. It may be too if its holders are gone (onlooker.hpp). So a result is either published
@@ -16,6 +17,7 @@
 #include <exception>
 
 #include "protocol/publishing/attempts.hpp"
+#include "protocol/publishing/edition_log.hpp"
 #include "protocol/role_lease.hpp"
 
 namespace bw {
@@ -61,11 +63,11 @@ class Publisher {
     // The launcher was started after the job had ended. If that has been published too, the user
     // wants the result again here, with any output that is missing.
     bool is_late = false;
-    // A later job of the same program may have used an output's path, and then its file must stay.
-    bool may_be_superseded = false;
     RunId run{};
     bool may_run_again = false;  // if a piece is lost
     bool has_other_holder = false;
+    std::uint32_t fresh_starts = 0;
+    bool is_on_one_host = false;
   };
   enum class Status : std::uint8_t {
     working,
@@ -127,6 +129,7 @@ class Publisher {
     looking,
     claiming,
     fencing,
+    recalling,
     writing,
     confirming,
     publishing,
@@ -146,6 +149,8 @@ class Publisher {
   bool finds_no_later_file();
   bool takes_role_back();
   Status claim();
+  Status recall();
+  bool limit_replacing();
   Status work();
   Status confirm();
   Status deliver();
@@ -161,13 +166,15 @@ class Publisher {
   Attempts& attempts_;
   PublisherHost& host_;
   RoleLease lease_;
+  EditionLog editions_;
   bool has_head_start_;
   Stage stage_ = Stage::looking;
   std::optional<bool> repeats_;  // known once the ledger has answered
   std::exception_ptr failure_;
   Finding finding_ = Finding::none;  // of `failure_`
   std::optional<Time> loss_reported_at_;
-  int times_fenced_ = 0;  // while it had the role
+  int times_fenced_ = 0;     // while it had the role
+  int times_withdrawn_ = 0;  // by other jobs
 };
 
 }  // namespace bw

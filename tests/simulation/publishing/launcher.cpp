@@ -106,10 +106,9 @@ void Launcher::watch() {
   if (!is_late_ && std::exchange(record_, state().record)->run != record_->run) written_ = 0;
   const auto rank = std::ranges::find(record_->holders, machine) - record_->holders.begin();
   if (record_->state == State::done && rank < std::ssize(record_->holders)) {
-    publisher_.emplace(
-        Publisher::Job{name_, record_->epoch, rank == 0, is_late_, world.is_passing_again},
-        world.random.next(), attempts_, static_cast<Registers&>(*this),
-        static_cast<PublisherHost&>(*this));
+    publisher_.emplace(Publisher::Job{name_, record_->epoch, rank == 0, is_late_},
+                       world.random.next(), attempts_, static_cast<Registers&>(*this),
+                       static_cast<PublisherHost&>(*this));
   } else if (record_->state == State::done) {
     has_succeeded_ = true;
     exit();

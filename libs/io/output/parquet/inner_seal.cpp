@@ -120,6 +120,18 @@ Bytes sealed_last_part(const Destination& destination, std::span<const StoredPar
   return last;
 }
 
+Hash seal_in_last_part(const Bytes& last, const Bytes& footer) {
+  Hash seal;
+  std::memcpy(static_cast<void*>(&seal), last.data() + last.size() - footer.size() - sizeof seal,
+              sizeof seal);
+  return seal;
+}
+
+std::optional<Hash> inner_seal_of(const objects::Object& file) {
+  const std::optional<Layout> layout = layout_of(file);
+  return layout ? std::optional(layout->seal) : std::nullopt;
+}
+
 bool etag_confirms_inner_seal(const Destination& destination, const objects::Object& file) {
   const std::optional<Layout> layout = layout_of(file);
   return layout && md5_of_sealed_parts(destination, file, *layout) == md5_in_etag(file.etag);

@@ -16,4 +16,8 @@ bool etag_confirms_inner_seal(const Destination& destination, const objects::Obj
 bool matches_inner_seal(const Destination& destination, const objects::Object& file,
                         Scrutiny scrutiny);
 
+// These do not compare the seal with the contents.
+Hash seal_in_last_part(const Bytes& last, const Bytes& footer);
+std::optional<Hash> inner_seal_of(const objects::Object& file);
+
 }  // namespace bw::io::parquet
