@@ -263,7 +263,8 @@ class PlannedCensus : public Census {
     const auto& grid = input_.source->axes().curvilinear;
     require(request_.fold_is_edge || !grid || !grid->has_fold_as_edge(),
             "eddies can be followed across this grid's north fold only if the files have all of "
-            "its columns, and its rows from south to north; to list such an eddy once on each "
+            "its columns and its last rows, as (y, x) and from south to north; to list such an "
+            "eddy once on each "
             "side, give --fold-is-edge");
     const Layout& layout = config_.layout;
     if (layout.stages.single) input_.source->offer_margin(layout.stages.ghost_width);

@@ -22,7 +22,6 @@ struct Catalog {
   std::int64_t row_count = 0;
   std::vector<bw::Column> columns{};
   std::vector<std::vector<bw::Bytes>> parts{};  // each has some rows' values of every column
-  std::vector<std::string> dates{};             // of the snapshots that were read
 };
 
 class Census {

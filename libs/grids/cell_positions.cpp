@@ -85,6 +85,18 @@ bool has_ends_apart(const Coordinates2D& points) {
   return apart > 0 && 4 * apart >= known;
 }
 
+// Reading whole columns is slow, and a few of their points rule out a fold along most.
+bool may_have_arctic_side(const Coordinates2D& points) {
+  constexpr double sin_of_45_degrees = 0.7071;
+  for (const std::int64_t i : {std::int64_t{0}, points.columns - 1}) {
+    for (const int quarter : {1, 2, 3}) {
+      const std::int64_t j = quarter * points.rows / 4;
+      if (!(points.positions({{j, i}, {j + 1, i + 1}})[0][2] < sin_of_45_degrees)) return true;
+    }
+  }
+  return false;
+}
+
 }  // namespace
 
 CellPositions::CellPositions(Coordinates2D points, Stagger stagger, std::int64_t columns)
@@ -145,8 +157,15 @@ CellPositions CellPositions::with_any_fold() && {
 }
 
 bool CellPositions::has_fold_as_edge() const {
-  return !fold_ && !points_.metres &&
-         has_any_fold(points_.rows, columns_, [this](const Box& box) { return as_stored(box); });
+  if (fold_ || points_.metres) return false;
+  if (has_any_fold(points_.rows, columns_, [this](const Box& box) { return as_stored(box); }))
+    return true;
+  // It asks for one line at a time, whose order is the same either way.
+  const auto column = [this](const Box& line) {
+    return as_stored({{line.lower[1], line.lower[0]}, {line.upper[1], line.upper[0]}});
+  };
+  return !periodic_ && may_have_arctic_side(points_) &&
+         has_any_fold(columns_, points_.rows, column);
 }
 
 std::vector<Position> CellPositions::of(const Box& cells) const {

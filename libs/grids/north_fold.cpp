@@ -25,6 +25,7 @@ class Line {
     const double beyond = row_sum % 2 == 0 ? 0 : 0.5;
     for (std::int64_t i = 0; i < columns_; ++i) {
       const Position step = difference(row[i], before[i]);
+      steps_.push_back(step);
       steps_squared_.push_back(dot(step, step));
       Position& point = points_.emplace_back(row[i]);
       for (int k = 0; k < 3; ++k) point[k] += beyond * step[k];
@@ -66,7 +67,34 @@ class Line {
     return false;
   }
 
+  // Whether it has parts that face each other within about a cell, as the sides of a fold still do
+  // when a stride has left no twins.
+  bool faces_itself() const {
+    for (std::int64_t sample = 0; sample <= sampled_columns; ++sample) {
+      const std::int64_t first = sample * (columns_ - 1 - min_twins_in_a_row) / sampled_columns;
+      std::int64_t column = first;
+      while (column < first + min_twins_in_a_row && is_faced(column)) ++column;
+      if (column == first + min_twins_in_a_row) return true;
+    }
+    return false;
+  }
+
  private:
+  bool is_faced(std::int64_t column) const {
+    const Position& point = points_[column];
+    const double reach =
+        1.2 * steps_squared_[column] + 0.3 * distance_squared(point, points_[column + 1]);
+    bool is_long = false;  // and so no small ring around a pole
+    bool has_opposite = false;
+    for (std::int64_t other = 0; other < columns_; ++other) {
+      const double gap = distance_squared(point, points_[other]);
+      is_long |= gap > 16 * reach;
+      has_opposite |=
+          gap < reach && dot(steps_[column], steps_[other]) < -0.7 * steps_squared_[column];
+    }
+    return is_long && has_opposite;
+  }
+
   // To a point, as rows are that close in on a pole of the grid.
   bool is_shrunk_at(std::int64_t column) const {
     return 1e4 * distance_squared(points_[(column + 1) % columns_], points_[column]) <
@@ -94,7 +122,8 @@ class Line {
   std::int64_t row_sum_;
   std::int64_t columns_;
   std::vector<Position> points_;
-  std::vector<double> steps_squared_;  // from the row before
+  std::vector<Position> steps_;  // from the row before
+  std::vector<double> steps_squared_;
 };
 
 }  // namespace
@@ -124,9 +153,10 @@ bool has_any_fold(std::int64_t rows, std::int64_t columns,
       const std::int64_t stored = is_reversed ? rows - 1 - j : j;
       std::vector<Position> row = positions_of({{stored, 0}, {stored + 1, columns}});
       std::ranges::replace_if(row, std::not_fn(is_usable), Position{NAN, NAN, NAN});
-      if (!before.empty() &&
-          (Line(before, row, 2 * j).runs_back() || Line(before, row, 2 * j + 1).runs_back())) {
-        return true;
+      if (!before.empty()) {
+        const Line beyond(before, row, 2 * j + 1);
+        if (Line(before, row, 2 * j).runs_back() || beyond.runs_back() || beyond.faces_itself())
+          return true;
       }
       before = std::move(row);
     }

@@ -253,7 +253,10 @@ std::optional<std::vector<std::int64_t>> gaps_along(const Variable& variable, in
       times[segment.box.lower[axis] + i] = (*conversion)(own.values[first + i]);
     }
   }
-  return wanted ? std::optional(gaps_in_time(times, wanted->units)) : std::nullopt;
+  if (!wanted) return std::nullopt;
+  std::vector<std::int64_t> gaps = gaps_in_time(times, wanted->units);
+  check_first_step(times, gaps, "leave out the first snapshot");
+  return gaps;
 }
 
 void check_no_file_lacks(std::span<const DataFile> files, const std::string& name) {

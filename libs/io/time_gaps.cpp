@@ -1,4 +1,5 @@
 #include <algorithm>
+#include <blockwork/errors.hpp>
 #include <blockwork/io/calendar.hpp>
 #include <blockwork/io/units.hpp>
 #include <cmath>
@@ -57,6 +58,17 @@ std::vector<std::int64_t> gaps_in_time(std::span<const double> times, const std:
     steps.push_back(step);
   }
   return gaps;
+}
+
+void check_first_step(std::span<const double> times, std::span<const std::int64_t> gaps,
+                      const std::string& remedy) {
+  if (gaps.empty() || gaps[0] != 2 || times.size() < 4) return;
+  if (!(std::abs(times[2] - times[1]) <= longest_step_in_medians * std::abs(times[3] - times[2])))
+    return;
+  throw BadInput(
+      "the first step in time is under a fifth of the next, which would count as a gap and end "
+      "every track; " +
+      remedy);
 }
 
 }  // namespace bw

@@ -52,7 +52,8 @@ nb::list catalogs_of(const Census& census, const bw::Result& result) {
     for (std::size_t i = 0; i < one.columns.size(); ++i) columns.append(column_of(one, i));
     const bw::Bytes summary = one.file ? one.file->summary() : bw::Bytes();
     all.append(nb::make_tuple(one.row_count, nb::bytes(one.file ? one.file->path().c_str() : ""),
-                              nb::bytes(summary.data(), summary.size()), columns, one.dates));
+                              nb::bytes(summary.data(), summary.size()), columns,
+                              one.has_timestamps));
   }
   return all;
 }

@@ -142,7 +142,9 @@ class LabelStep {
 void bind_label(nb::module_& module) {
   using namespace nb::literals;
   module.def("gaps_in_time", [](const std::vector<double>& times, const std::string& units) {
-    return bw::gaps_in_time(times, units);
+    std::vector<std::int64_t> gaps = bw::gaps_in_time(times, units);
+    bw::check_first_step(times, gaps, "leave out the first snapshot");
+    return gaps;
   });
   module.def("gaps_along", &bw::gaps_along);
   module.def("machines_and_memory", [](const bw::RunOptions& options) {

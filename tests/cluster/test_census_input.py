@@ -211,3 +211,10 @@ def test_an_axis_that_only_claims_to_be_huge_is_refused_before_it_takes_memory(j
             file.createVariable(name, "f4", tuple(sizes), chunksizes=[1, 1, 8, 8]).units = "m/s"
     done = blockwork("census", path, "-o", jobs.folder / "c.csv", "--dir", jobs.folder / "job")
     assert done.returncode == 2 and "along an axis" in done.stderr, done.stderr
+
+
+def test_the_progress_of_a_census_counts_each_byte_once(jobs):
+    """The line of progress shows `bytes_used`."""
+    blockwork("synth 2,2,256,512 -o", ocean := jobs.folder / "ocean.nc", check=True)
+    outcome = jobs.start("census", ocean, "-o eddies.csv --processes 1").outcome()
+    assert 0.9 * ocean.stat().st_size < outcome["input"]["bytes_used"] < 1.2 * ocean.stat().st_size

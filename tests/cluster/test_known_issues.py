@@ -11,7 +11,7 @@ from pathlib import Path
 
 import pytest
 from fleets import Fleets
-from harness import BLOCKWORK, blockwork, wait_until, words
+from harness import BLOCKWORK, wait_until, words
 from loads import Census
 from outputs import Writing
 from request_hook import hooked, refusal
@@ -73,11 +73,3 @@ def test_a_second_sigterm_does_not_kill_a_census_that_has_stopped_waiting_for_th
         node.process.terminate()
         pipe.read()
         assert node.wait() == 1
-
-
-@known_issue("the-progress-line-counts-each-cell-twice")
-def test_the_progress_of_a_census_counts_each_byte_once(jobs):
-    """The line of progress shows `bytes_used`."""
-    blockwork("synth 2,2,256,512 -o", ocean := jobs.folder / "ocean.nc", check=True)
-    outcome = jobs.start("census", ocean, "-o eddies.csv --processes 1").outcome()
-    assert outcome["input"]["bytes_used"] < 1.2 * ocean.stat().st_size

@@ -149,3 +149,28 @@ def test_a_death_changes_no_byte(jobs):
                      "--kill m1@1")
     assert job.outcome()["recoveries"] >= 1
     assert (jobs.folder / "catalog.csv").read_bytes() == expected.read_bytes()
+
+
+class Thinned(Murray):
+    def __init__(self, stride):
+        super().__init__("mom", 60)
+        self.whole, self.stride = Murray("mom", 60), stride
+        self.rows, self.columns = self.rows // stride, self.columns // stride
+
+    def at(self, i, j):
+        return self.whole.at(i * self.stride, j * self.stride)
+
+
+class Transposed(Thinned):
+    def __init__(self):
+        super().__init__(1)
+        self.rows, self.columns = self.columns, self.rows
+
+    def at(self, i, j):
+        return self.whole.at(j, i)
+
+
+@pytest.mark.parametrize("grid", [Thinned(2), Thinned(4), Transposed()], ids=["halved", "quartered", "transposed"])
+def test_a_fold_is_seen_after_a_stride_and_along_a_column(jobs, grid):
+    job = jobs.start("census", *write(jobs, grid, "eastward", waves), "--land-is-marked -o out.csv")
+    assert job.wait() == 2 and "--fold-is-edge" in job.stderr, job.stderr

@@ -278,3 +278,9 @@ def test_maps_may_overlap_widely_but_a_hole_in_them_is_refused(census):
         census(box.isel(j=np.r_[:10, 20:40]))
     box["lon"][-1] += 100  # as beyond the fold of RTOFS
     assert_is_the_cyclone(census(box), 0.1)
+
+
+@pytest.mark.parametrize("east, north", [("°E", "° N"), ("°", "°")])
+def test_longitudes_whose_units_have_a_degree_sign(census, east, north):
+    data = sea().assign_coords(lon=("lon", LON, {"units": east}), lat=("lat", LAT, {"units": north}))
+    assert_is_the_cyclone(census(data))

@@ -46,7 +46,8 @@ def vortex(p, centre, radius, pole=(0, 0, 1)):
     """The u, the v and the height of an anticlockwise one."""
     bell = np.exp(-((p - centre) ** 2).sum(-1) * RADIUS ** 2 / (2 * radius ** 2))
     flow = 2e-5 * RADIUS * bell[..., None] * np.cross(centre, p)
-    return *((flow * way).sum(-1) for way in east_and_north(p, pole)), -2e-5 * radius ** 2 * 1.45842e-4 * centre[2] / 9.81 * bell
+    height = -2e-5 * radius ** 2 * 1.45842e-4 * centre[2] / 9.81 * bell
+    return *((flow * way).sum(-1) for way in east_and_north(p, pole)), height
 
 
 def rotated_sea(is_eastward=False, turn=0):
@@ -54,7 +55,8 @@ def rotated_sea(is_eastward=False, turn=0):
     rlon, rlat, pole = np.arange(20, 120) / 10, np.arange(-90, 10) / 10, point(160, 40)
     p = point(*np.meshgrid(rlon, rlat)) @ np.stack([point(-20, 50), *east_and_north(point(-20, 50))])
     fields = vortex(p, point(-10, 45), 80e3, (0, 0, 1) if is_eastward else pole)
-    data = xr.Dataset({name: (("rlat", "rlon"), values, {"grid_mapping": "crs"}) for name, values in zip(["u", "v", "zos"], fields)},
+    data = xr.Dataset({name: (("rlat", "rlon"), values, {"grid_mapping": "crs"})
+                       for name, values in zip(["u", "v", "zos"], fields)},
                       {"rlon": ("rlon", rlon + turn, {"units": "degrees", "standard_name": "grid_longitude"}),
                        "rlat": ("rlat", rlat, {"units": "degrees", "standard_name": "grid_latitude"})})
     data.u.attrs["standard_name"] = "eastward_sea_water_velocity" if is_eastward else "sea_water_x_velocity"
@@ -65,7 +67,8 @@ def rotated_sea(is_eastward=False, turn=0):
 @pytest.mark.parametrize("make, options", [
     (rotated_sea, {}), (rotated_sea, {"ssh": "zos"}), (lambda: rotated_sea(is_eastward=True), {}),
     (lambda: rotated_sea(turn=30), {}), (lambda: rotated_sea().isel(rlat=slice(None, None, -1)), {}),
-    (lambda: rotated_sea().transpose("rlon", "rlat"), {})], ids=["along the axes", "height", "eastward", "turned", "falling", "x first"])
+    (lambda: rotated_sea().transpose("rlon", "rlat"), {})],
+    ids=["along the axes", "height", "eastward", "turned", "falling", "x first"])
 def test_a_rotated_pole_gives_true_positions(make, options, monkeypatch):
     make().to_netcdf("sea.nc")
     for found in (census("sea.nc", output="eddies.csv", **options), census(make(), **options),
@@ -83,12 +86,16 @@ def test_a_rotated_pole_that_is_not_given_is_refused():
             census(source)
 
 
+def on_maps(lon, lat, centre):
+    (u, v, _), dims = vortex(point(lon, lat), centre, 250e3), ("j", "i")
+    return xr.Dataset({"u": (dims, u), "v": (dims, v)}, {"lon": (dims, lon, EAST), "lat": (dims, lat, NORTH)})
+
+
 def globe(spoil):
     """Its vortex lies on the seam, at 10 N. `spoil` changes the coordinates near the seam in four rows of five."""
     lon, lat = np.meshgrid(np.arange(0.5, 360), np.arange(4.0, 80))
-    u, v, _ = vortex(point(lon, lat), point(0, 10), 250e3)
     spoil(lon[14:], lat[14:])
-    return xr.Dataset({"u": (("j", "i"), u), "v": (("j", "i"), v)}, {"lon": (("j", "i"), lon, EAST), "lat": (("j", "i"), lat, NORTH)})
+    return on_maps(lon, lat, point(0, 10))
 
 
 def test_land_without_coordinates_does_not_open_the_seam(monkeypatch):
@@ -107,7 +114,8 @@ def test_a_selection_of_whole_rows_keeps_the_seam():
 
     north = globe(shrink)
     south = north.isel(j=[0] * 30)
-    xr.concat([south.assign_coords(lat=south.lat.copy(data=south.lat.values + np.arange(-30, 0)[:, None])), north], "j").to_netcdf("sea.nc")
+    south = south.assign_coords(lat=south.lat.copy(data=south.lat.values + np.arange(-30, 0)[:, None]))
+    xr.concat([south, north], "j").to_netcdf("sea.nc")
     assert census("sea.nc", select="y=5:78")[["x", "y"]].round().values.tolist() == [[0, 10]]
 
 
@@ -132,3 +140,9 @@ def test_eddies_on_the_equator_have_one_polarity_for_any_blocks():
     on_axes(0.01 - y * swirl, 0.01 + x * swirl, lon, lat).to_netcdf("sea.nc")
     whole, divided = (census("sea.nc", blocks=(1, 1, rows, 1)).polarity.tolist() for rows in (1, 7))
     assert whole == divided and len(whole) == 60
+
+
+@pytest.mark.parametrize("last", [87, 88, 89, 90])
+def test_the_rows_around_a_pole_are_no_fold(last):
+    lon, lat = np.meshgrid(np.arange(0.0, 360, 2), np.arange(last - 40.0, last + 1, 2))
+    assert len(census(on_maps(lon, lat, point(90, 60)))) == 1

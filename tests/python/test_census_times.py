@@ -73,3 +73,20 @@ def test_labels_are_not_given_another_date_or_depth(dim, own, other):
     assert (labels >= 0).any() and labels.dims == like.dims and labels[dim] == like[dim]
     with pytest.raises(bw.BadInput, match=f"the labels' {dim}"):
         bw.open_labels("labels.zarr", record.u.sel({dim: other}))
+
+
+@pytest.mark.parametrize("output", [None, "eddies.csv", "eddies.parquet", "eddies.nc"])
+def test_dates_of_another_calendar_are_not_returned_as_timestamps(output):
+    time = "time", [0, 1], {"units": "days since 2020-02-28", "calendar": "noleap"}
+    sea().expand_dims(time=2).assign_coords(time=time).to_netcdf("sea.nc")
+    assert census(output=output).date.tolist() == ["2020-02-28T00:00:00", "2020-03-01T00:00:00"]
+
+
+def test_a_short_first_step_does_not_quietly_end_all_tracks():
+    write_times([0, 0.1, 1, 2], "days since 2020-01-01")
+    with pytest.raises(bw.BadInput, match="first step in time.*ignore_dates=True"):
+        census()
+    assert census(ignore_dates=True).track.nunique() == census(select="time=0.1:").track.nunique() == 1
+    for u in bw.open("sea.nc", "u"), xr.load_dataset("sea.nc").u:
+        with pytest.raises(bw.BadInput, match="first step in time"):
+            bw.label(u, above=0.2, track="time", processes=1)

@@ -11,18 +11,13 @@ import textwrap
 import weakref
 from pathlib import Path
 
-import h5netcdf
-import numcodecs
 import numpy as np
-import pandas as pd
 import pytest
 import xarray as xr
-import zarr
 from refusals import must_not_raise
 from harness import BLOCKWORK, TIMEOUT_SECONDS, blockwork, words
 from pools import start_pool
 from test_census_append import Record
-from test_census_axes import LON, assert_is_the_cyclone, on_axes, sea
 from test_compute_append import append, record
 from test_sliding import SST, sliding_job
 
@@ -35,64 +30,6 @@ pytestmark = pytest.mark.filterwarnings("ignore::UserWarning", "ignore::FutureWa
 @pytest.fixture(autouse=True)
 def in_a_folder_of_its_own(tmp_path, monkeypatch):
     monkeypatch.chdir(tmp_path)
-
-
-def census(source, **options):
-    return bw.census(source, processes=1, threshold=-2e-11, **options)
-
-
-@known_issue("polarity-on-the-equator-depends-on-the-blocks")
-def test_eddies_on_the_equator_have_one_polarity_for_any_blocks():
-    """Rounding decides each, so there are enough of them for some to differ on any processor."""
-    lon, lat = np.arange(3000) * 0.1, np.arange(-20, 21) * 0.1
-    x, y = np.meshgrid(lon % 5 - 2.5, lat)
-    swirl = np.exp(-(x * x + y * y) * (1 + lon / 200))
-    on_axes(0.01 - y * swirl, 0.01 + x * swirl, lon, lat).to_netcdf("sea.nc")
-    whole, divided = (census("sea.nc", blocks=(1, 1, rows, 1)).polarity.tolist() for rows in (1, 7))
-    assert whole == divided
-
-
-@known_issue("a-degree-sign-in-units-is-refused")
-def test_longitudes_whose_units_have_a_degree_sign():
-    sea().assign_coords(lon=("lon", LON, {"units": "°E"})).to_netcdf("sea.nc")
-    with must_not_raise("found no coordinates"):
-        assert_is_the_cyclone(census("sea.nc"))
-
-
-@known_issue("some-files-of-five-axes-are-refused")
-def test_five_axes_with_chunks_beyond_the_one_member():
-    field = sea().u.expand_dims(member=1, time=2, depth=2)
-    field.to_netcdf("u.nc", unlimited_dims=["member"], encoding={"u": {"chunksizes": (4, 1, 1, 40, 40)}})
-    with must_not_raise("its chunks reach beyond"):
-        np.testing.assert_array_equal(bw.open("u.nc", "u"), field[0])
-
-
-@known_issue("some-files-of-five-axes-are-refused")
-def test_five_axes_with_the_newer_chunk_indexes():
-    field = sea().u.expand_dims(member=1, time=2, depth=2)
-    with h5netcdf.File("u.nc", "w", libver="v110") as file:
-        file.dimensions = dict(field.sizes)
-        file.create_variable("u", field.dims, data=field.values, chunks=(1, 1, 1, 40, 40))
-    with must_not_raise("an unusual index of chunks"):
-        np.testing.assert_array_equal(bw.open("u.nc", "u"), field[0])
-
-
-@known_issue("some-files-of-five-axes-are-refused")
-def test_five_axes_are_joined_although_one_file_has_a_single_snapshot():
-    field = sea().u.expand_dims(MT=pd.date_range("2020", periods=3), depth=2, run=1)
-    field[:2].to_netcdf("a.nc")
-    field[2:].to_netcdf("b.nc")
-    with must_not_raise("has time at another place"):
-        np.testing.assert_array_equal(bw.open(["a.nc", "b.nc"], "u"), field[:, :, 0])
-
-
-@known_issue("a-big-endian-filter-is-called-an-unknown-codec")
-def test_a_zarr_filter_with_big_endian_numbers():
-    array = zarr.open_group("a.zarr", zarr_format=2).create_array(
-        "a", shape=(9,), dtype=">i4", filters=[numcodecs.Delta(">i4")], fill_value=None)
-    array[:] = np.arange(9)
-    with must_not_raise("unknown codec"):
-        np.testing.assert_array_equal(bw.open("a.zarr", "a"), np.arange(9))
 
 
 @known_issue("a-sliding-job-is-refused-for-a-variable-that-it-does-not-read")

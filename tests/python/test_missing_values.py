@@ -74,7 +74,7 @@ def test_a_value_outside_the_valid_range_is_missing(cells, dtype, attrs, values,
     for path in netcdf(tmp_path / "f.nc", cells, dtype, attrs, **how), zarr(tmp_path / "f.zarr", cells, dtype, attrs):
         found = bw.open(path, "f", apply_valid_range=True).values
         np.testing.assert_array_equal(found, np.array(values, found.dtype))
-        if np.isnan(found).any():
+        if (np.isnan(found) & ~np.isin(cells, attrs.get("missing_value", []))).any():
             with pytest.raises(bw.BadInput, match="outside its valid range"):
                 bw.open(path, "f").values
         else:

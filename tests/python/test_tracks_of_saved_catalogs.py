@@ -20,7 +20,8 @@ def in_a_folder_of_its_own(tmp_path, monkeypatch):
 
 
 def write_catalog(path):
-    record = xr.concat([sea(centre=38 + day / 4) for day in range(3)], pd.date_range("2020-01-20", periods=3, name="time"))
+    record = xr.concat([sea(centre=38 + day / 4) for day in range(3)],
+                       pd.date_range("2020-01-20", periods=3, name="time"))
     bw.census(record, output=path, processes=1, threshold=-2e-11)
     return path
 
@@ -44,14 +45,16 @@ def test_ids_may_have_become_real_numbers():
     assert_has_the_track("again.nc")
 
 
-@pytest.mark.parametrize("form, end", [({"encoding": "utf-8-sig"}, b""), ({"quoting": csv.QUOTE_ALL}, b""), ({}, b"\r\n\n")])
+@pytest.mark.parametrize("form, end", [({"encoding": "utf-8-sig"}, b""), ({"quoting": csv.QUOTE_ALL}, b""),
+                                       ({}, b"\r\n\n")])
 def test_a_csv_may_have_a_byte_order_mark_quotes_or_blank_last_lines(form, end):
     pd.read_csv(write_catalog("eddies.csv")).to_csv(path := Path("again.csv"), index=False, **form)
     path.write_bytes(path.read_bytes() + end)
     assert_has_the_track(path)
 
 
-@pytest.mark.parametrize("form, message", [({"date_format": "%m/%d/%Y %H:%M"}, "save dates as in"), ({"sep": ";"}, "with commas")])
+@pytest.mark.parametrize("form, message", [({"date_format": "%m/%d/%Y %H:%M"}, "save dates as in"),
+                                           ({"sep": ";"}, "with commas")])
 def test_what_a_spreadsheet_has_changed_is_named(form, message):
     pd.read_csv(write_catalog("eddies.csv"), parse_dates=["date"]).to_csv("again.csv", index=False, **form)
     with pytest.raises(bw.BadInput, match=message):

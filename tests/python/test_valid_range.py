@@ -25,7 +25,7 @@ def census(**options):
 def sea_with_an_outlier(name, row, column):
     """Its mask has land in the last five columns."""
     data = sea()
-    data["wet"] = ((data.lon < data.lon[-5]) & data.u.notnull()).astype("i1").drop_attrs(deep=False).transpose(*data.u.dims)
+    data["wet"] = data.u.dims, np.int8(np.indices(data.u.shape)[1] < 35)
     data["salt"] = data.u.copy()
     data[name][0, 0] = np.nan
     data[name][row, column] = 7
@@ -77,7 +77,8 @@ def test_a_measured_outlier_counts_only_at_sea():
 def test_a_stale_range_of_a_map_does_not_turn_the_sea_into_land():
     data = sea().rename(lon="i", lat="j")
     lon, lat = np.meshgrid(data.i, data.j)
-    data = data.assign_coords(lon=(data.u.dims, lon, data.i.attrs), lat=(data.u.dims, lat, data.j.attrs | {"valid_max": 33.0}))
+    data = data.assign_coords(lon=(data.u.dims, lon, data.i.attrs),
+                              lat=(data.u.dims, lat, data.j.attrs | {"valid_max": 33.0}))
     data.drop_vars(["i", "j"]).to_netcdf("sea.nc")
     with pytest.raises(bw.BadInput, match="'lat' holds"):
         census()

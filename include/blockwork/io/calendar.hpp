@@ -40,4 +40,9 @@ double make_times_exact(std::span<double> times, std::string& units, const std::
 // Numbers that spell dates, such as 20200131, have no gaps, since their steps are not durations.
 std::vector<std::int64_t> gaps_in_time(std::span<const double> times, const std::string& units);
 
+// Throws BadInput, with the remedy, if the second step is one of those `gaps` although the third is
+// as long. Only the first step then says that tracks end there, and it may be the odd one.
+void check_first_step(std::span<const double> times, std::span<const std::int64_t> gaps,
+                      const std::string& remedy);
+
 }  // namespace bw

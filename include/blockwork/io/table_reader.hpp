@@ -17,9 +17,10 @@ class StoredTable;
 
 // A column that is wanted, and the vector whose contents its values replace.
 //
-// Any number can be read as a double. Integers are as they are stored, so a timestamp of Parquet
-// counts in the column's "units", and is the least integer if it is missing. Words can be read only
-// as strings. The fields of a CSV are parsed as whatever is asked for.
+// Any number can be read as a double, and a whole one as an integer. Integers are as they are
+// stored, so a timestamp of Parquet counts in the column's "units", and is the least integer if it
+// is missing. Words can be read only as strings. The fields of a CSV are parsed as whatever is
+// asked for.
 struct WantedColumn {
   std::string name;
   std::variant<std::vector<std::int64_t>*, std::vector<double>*, std::vector<std::string>*> values;

@@ -1,6 +1,5 @@
 """The table that `census` returns: from the job's result, from its output, or lazily."""
 
-import contextlib
 import importlib.util
 import os
 from collections.abc import Mapping, Sequence
@@ -28,7 +27,7 @@ class Catalog(NamedTuple):
     path: bytes
     summary: bytes
     columns: list[tuple[str, str, np.ndarray, dict[int, str]]]
-    dates: list[str]  # of the snapshots that were read
+    has_timestamps: bool  # if not, its dates stay text, since pandas would count other days between them
 
 
 def table_of(catalogs: Sequence[Catalog], cutoffs: Mapping[str, Sequence[Any]]) -> Any:
@@ -49,10 +48,7 @@ def table_of(catalogs: Sequence[Catalog], cutoffs: Mapping[str, Sequence[Any]]) 
 
 
 def _as_dates(dates: Any) -> np.ndarray:
-    """They stay as they are if pandas has no such date, as the 30th of February."""
-    with contextlib.suppress(ValueError):
-        return np.asarray(dates, None if dates.dtype.kind == "M" else str).astype("datetime64[s]")
-    return dates
+    return np.asarray(dates, None if dates.dtype.kind == "M" else str).astype("datetime64[s]")
 
 
 def _from_columns(catalog: Catalog) -> "pandas.DataFrame":
@@ -64,7 +60,9 @@ def _from_columns(catalog: Catalog) -> "pandas.DataFrame":
         if name == "polarity":
             columns[name] = pandas.Categorical(values).rename_categories(words)
         elif name == "date":
-            columns[name] = _as_dates(np.array(list(words.values()), object))[np.searchsorted(list(words), values)]
+            dates = np.array(list(words.values()), object)
+            dates = _as_dates(dates) if catalog.has_timestamps else dates
+            columns[name] = dates[np.searchsorted(list(words), values)]
         else:
             columns[name] = values.astype(np.int64 if name in _INTEGERS else float, copy=False)
     return pandas.DataFrame(columns, copy=False)
@@ -73,7 +71,7 @@ def _from_columns(catalog: Catalog) -> "pandas.DataFrame":
 def _from_file(catalog: Catalog) -> "pandas.DataFrame":
     with _read_back.as_published(os.fsdecode(catalog.path), catalog.summary) as held:
         table = {".csv": _read_csv, ".parquet": _read_parquet}.get(Path(held).suffix, _read_variables)(held)
-    if "date" in table:
+    if "date" in table and catalog.has_timestamps:
         table["date"] = _as_dates(table["date"])
     return table
 
@@ -115,7 +113,6 @@ class _Rows:
 
     def __init__(self, catalog: Catalog, added: Mapping[str, float]) -> None:
         self._catalog, self._added, self._reader = catalog, added, None
-        self._has_timestamps = _as_dates(np.array(catalog.dates, object)).dtype.kind == "M"  # for all parts alike
 
     def __reduce__(self) -> tuple:
         return _Rows, (self._catalog, self._added)
@@ -136,7 +133,7 @@ class _Rows:
         table["polarity"] = pandas.Categorical(table["polarity"], list(_POLARITIES.values()))
         if kinds["date"] == "i":
             table["date"] = table["date"].to_numpy().astype("datetime64[ms]")
-        if "date" in table and self._has_timestamps:
+        if "date" in table and self._catalog.has_timestamps:
             table["date"] = _as_dates(table["date"])
         return table.assign(**self._added)
 

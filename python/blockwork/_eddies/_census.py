@@ -53,7 +53,7 @@ def census(files: "str | os.PathLike | Iterable[str | os.PathLike] | xarray.Data
 
     Returns:
         The catalog, a row for each eddy (docs/spec/census.md). Its `attrs` hold the outcome. Where
-        the input has a calendar, `date` holds timestamps, or text if pandas has no such dates.
+        the input has a calendar, `date` holds timestamps, or text if that is not the Gregorian one.
         A list for `sigma` or `threshold` gives the catalogs one after another, and a column of that name.
         With an `output` of over 10 million rows it is a lazy DataFrame of Dask, if Dask and pyarrow are installed.
         Under `blockwork node`, it returns on one machine and the script ends here on the others.

@@ -18,7 +18,6 @@ from .. import _engine
 from .._fingerprint import _identity
 from .._reading import _datasets, _model_grids, _versions
 from . import _census_description, _census_in_place
-from .._reading._description import Role
 from .._errors import BadInput
 from .._reading._packing import LEAST_FILL, PACKING, holds_fill
 from .._reading._places import places_of
@@ -169,10 +168,8 @@ def _are_numbers(value: Any) -> bool:
 
 
 def _projections_of(dataset: Any, name: str) -> dict[str, dict[str, Any]]:
-    """Only that of an eastward field matters. `dataset[["u", "v"]]` drops it, so it may be only in the file."""
+    """`dataset[["u", "v"]]` drops a grid mapping, so it may be only in the file."""
     field = dataset.variables[name]
-    if not _census_description.is_eastward(field):
-        return {}
     words = str((field.encoding | field.attrs).get("grid_mapping") or "").split()
     named = {word[:-1] for word in words if word.endswith(":")} or set(words)
     found = {other: variable.attrs for other, variable in dataset.variables.items()
