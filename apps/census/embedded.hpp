@@ -22,6 +22,7 @@ struct Catalog {
   std::int64_t row_count = 0;
   std::vector<bw::Column> columns{};
   std::vector<std::vector<bw::Bytes>> parts{};  // each has some rows' values of every column
+  bool has_timestamps = true;  // whether its dates are Gregorian, as those of timestamps are
 };
 
 class Census {
