@@ -1,6 +1,6 @@
 # A Zarr filter with big-endian numbers is refused as an unknown codec
 
-Group: input. Kind: lesser fault. Rank: 3. State: open.
+Group: input. Kind: lesser fault. Rank: 3. State: fixed.
 
 **Found by.** An independent check of Zarr's filters.
 
@@ -8,6 +8,6 @@ Group: input. Kind: lesser fault. Rank: 3. State: open.
 
 **Cause.** The filters are built only for little-endian types.
 
-**To avoid it.** Store it as little-endian.
+**Fix.** Bytes are swapped around the filter. `delta` may also narrow its type or be in Fortran order, and `fixedscaleoffset` may widen its type.
 
-**Test.** `test_known_issues_in_python.py::test_a_zarr_filter_with_big_endian_numbers`, which is expected to fail.
+**Test.** `test_zarr_filters.py`

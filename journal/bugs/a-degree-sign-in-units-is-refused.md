@@ -1,6 +1,6 @@
 # An axis in `°E` is refused
 
-Group: input. Kind: lesser fault. Rank: 3. State: open.
+Group: input. Kind: lesser fault. Rank: 3. State: fixed.
 
 **Found by.** [An independent check of axes and units](../reviews/axes-and-units.md).
 
@@ -8,6 +8,6 @@ Group: input. Kind: lesser fault. Rank: 3. State: open.
 
 **Cause.** That spelling is not in the table of units.
 
-**To avoid it.** Set its units to `degrees_east`.
+**Fix.** The sign stands for the word, in UTF-8 or Latin-1.
 
-**Test.** `test_known_issues_in_python.py::test_longitudes_whose_units_have_a_degree_sign`, which is expected to fail.
+**Test.** `test_census_axes.py::test_longitudes_whose_units_have_a_degree_sign`

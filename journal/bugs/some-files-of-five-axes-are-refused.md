@@ -1,6 +1,6 @@
 # Some files of five axes are refused, although one axis has length 1
 
-Group: input. Kind: lesser fault. Rank: 3. State: open.
+Group: input. Kind: lesser fault. Rank: 3. State: fixed.
 
 **Found by.** Building the reader of such files, and [storing one ocean in many ways](../one-ocean-stored-many-ways.md).
 
@@ -12,6 +12,6 @@ Group: input. Kind: lesser fault. Rank: 3. State: open.
 
 **Cause.** The readers have four axes, and leave out the others by changing only the keys of chunks. In the third case they leave out time in place of the extra axis.
 
-**To avoid it.** Drop the extra axis with `ncwa -a`.
+**Fix.** A last step of decoding drops the part of an HDF5 chunk that lies beyond the axis. The newer indexes are searched with all five axes. A single snapshot is joined wherever its time axis stands. A Zarr array whose chunks reach beyond the axis is still refused.
 
-**Test.** `test_known_issues_in_python.py::test_five_axes_with_chunks_beyond_the_one_member`, `test_five_axes_with_the_newer_chunk_indexes` and `test_five_axes_are_joined_although_one_file_has_a_single_snapshot`, which are expected to fail.
+**Test.** `test_five_axes.py`

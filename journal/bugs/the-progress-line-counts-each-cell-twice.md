@@ -1,6 +1,6 @@
 # The line of progress counts each cell of a local file twice
 
-Group: input. Kind: lesser fault. Rank: 3. State: open.
+Group: input. Kind: lesser fault. Rank: 3. State: fixed.
 
 **Found by.** Reading the code, during [the work on reading ahead](../backlog.md).
 
@@ -8,4 +8,6 @@ Group: input. Kind: lesser fault. Rank: 3. State: open.
 
 **Cause.** The count rises with each view of a chunk that the reader gives out, also if its cells were viewed before.
 
-**Test.** `test_known_issues.py::test_the_progress_of_a_census_counts_each_byte_once`, which is expected to fail.
+**Fix.** Cells that are viewed are counted when they are released.
+
+**Test.** `test_census_input.py::test_the_progress_of_a_census_counts_each_byte_once`
