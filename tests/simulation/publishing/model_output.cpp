@@ -29,6 +29,7 @@ void ModelOutput::seal(const std::string& attempt) {
   std::optional<Store>& draft = draft_in(attempt);
   if (!draft) throw JobFailed("the draft is gone");
   draft->is_sealed = true;
+  drafts_.push_back({name_, name_, draft->edition = attempt});
 }
 
 void ModelOutput::annotate() {
@@ -90,6 +91,10 @@ bool ModelOutput::is_published(const Bytes& summary) const {
 
 bool ModelOutput::is_occupied() const {
   return launcher_.reaches_call() && file_system().outputs.contains(path_);
+}
+
+bool ModelOutput::may_take_name() const {
+  return !is_occupied() || allowed_.contains(file_system().outputs.at(path_).edition);
 }
 
 void ModelOutput::remove_pieces_if(const std::function<bool(const StagedPiece&)>& is_garbage) {

@@ -25,6 +25,9 @@ class ModelOutput final : public Output {
   void set_summary(const Bytes& summary) override { stamp_ = from_bytes<std::uint64_t>(summary); }
   bool is_published(const Bytes& summary) const override;
   bool is_occupied() const override;
+  std::vector<Edition> drafts() const override { return drafts_; }
+  void allow(const Replaceable& replaceable) override { allowed_ = replaceable.editions; }
+  bool may_take_name() const override;
   const std::string& path() const override { return name_; }
 
  private:
@@ -44,6 +47,8 @@ class ModelOutput final : public Output {
   const int path_;
   const std::string name_ = fmt::format("output {}", path_);
   std::uint64_t stamp_ = 0;
+  std::vector<Edition> drafts_;
+  std::set<std::string> allowed_;
 };
 
 }  // namespace bw::sim::publishing

@@ -241,7 +241,7 @@ void World::write_register_later(int job, const std::string& name, const Bytes& 
 }
 
 void World::write_register(int job, const std::string& name, const Bytes& value) {
-  if (!jobs[job].registers.emplace(name, value).second) return;
+  if (!jobs[job].registers.emplace(name, value).second || name.starts_with("editions-")) return;
   std::vector<RoleLease::Entry>& entries = jobs[job].entries;
   const bool follows_claim = !entries.empty() && !entries.back().is_done;
   const RoleLease::Entry& entry = entries.emplace_back(from_bytes<RoleLease::Entry>(value));
