@@ -5,6 +5,8 @@
 //   DRAFT_MAX_BYTES=N         a write fails if it would pass that size
 //   DRAFT_STOP_AT_SYNC=FILE   the first process to sync a draft puts its id there, and stops
 //   DRAFT_STOP_AT_NAME=FILE   likewise the first that is about to give a draft its name
+//   DRAFT_STOP_AT_STEP=N      a process stops before the Nth call by which it syncs an attempt, or
+//                             links or renames a file in it, and makes the link "stopped"
 //   DRAFT_SWAP_IN=FOLDER      that folder or file takes the output's name just before the draft
 //   DRAFT_NO_EXCHANGE=WHEN    a rename takes no flags, as on NFS. With "last", the swap waits for a
 //                             call that will give the draft the name
@@ -39,6 +41,17 @@ bool is_draft(int fd) {
   return std::filesystem::read_symlink(link_to(fd), ignored).filename() == "output.part";
 }
 
+void count_step(const std::filesystem::path& one, const std::filesystem::path& other = {}) {
+  static std::atomic<int> steps = 0;
+  const auto is_in_attempt = [](const std::filesystem::path& path) {
+    return path.parent_path().filename().native().starts_with("attempt-");
+  };
+  const char* nth = std::getenv("DRAFT_STOP_AT_STEP");
+  if (nth != nullptr && (is_in_attempt(one) || is_in_attempt(other)) && ++steps == std::stoi(nth) &&
+      symlink(std::to_string(getpid()).c_str(), "stopped") == 0)
+    raise(SIGSTOP);
+}
+
 int fail_with(int error) {
   errno = error;
   return -1;
@@ -57,6 +70,8 @@ int fallocate(int fd, int mode, off_t offset, off_t length) {
 }
 
 int fsync(int fd) {
+  std::error_code ignored;
+  count_step(std::filesystem::read_symlink(link_to(fd), ignored) / "its names");
   if (const char* text = std::getenv("DRAFT_FULL_AT_SYNC"); text != nullptr && is_draft(fd)) {
     std::string start(16, '\0');
     std::ifstream(link_to(fd)).read(start.data(), std::ssize(start));
@@ -69,6 +84,7 @@ int fsync(int fd) {
 }
 
 int renameat2(int from_folder, const char* from, int to_folder, const char* to, unsigned flags) {
+  if (flags == RENAME_EXCHANGE) count_step(from, to);
   if (const char* file = std::getenv("DRAFT_STOP_AT_NAME"); file != nullptr && flags != 0) {
     if (symlink(std::to_string(getpid()).c_str(), file) == 0) raise(SIGSTOP);
   }
@@ -87,6 +103,7 @@ int renameat2(int from_folder, const char* from, int to_folder, const char* to, 
 }
 
 int rename(const char* from, const char* to) {
+  count_step(from, to);
   if (std::filesystem::path(to).stem() == "out") return renameat2(AT_FDCWD, from, AT_FDCWD, to, 0);
   const auto result = static_cast<int>(syscall(SYS_renameat2, AT_FDCWD, from, AT_FDCWD, to, 0));
   if (std::getenv("DRAFT_DIE_IF_VACANT") != nullptr &&
@@ -97,6 +114,7 @@ int rename(const char* from, const char* to) {
 }
 
 int link(const char* from, const char* to) {
+  count_step(from, to);
   if (std::getenv("DRAFT_FAILED_LINK") != nullptr &&
       std::filesystem::path(from).filename().native().starts_with("earlier")) {
     return fail_with(EIO);

@@ -242,8 +242,6 @@ def test_a_catalog_that_a_killed_job_has_set_aside_is_not_begun_anew(jobs):
     record.words = lambda first, end: ["census", *record.files[first:end], "-o out.csv"]
     record.run(0, 5, faults="")
     assert record.start(4, 9, faults="DRAFT_NO_EXCHANGE=1 DRAFT_DIE_IF_VACANT=1").wait() == -signal.SIGKILL
-    record.assert_refuses("put it back", 4, 9)
-    shutil.move(jobs.latest.stderr.split("'")[1], jobs.folder / "out.csv")
     record.run(4, 12)
     assert check(jobs.folder / "out.csv", *record.files)
 
@@ -263,7 +261,7 @@ def test_a_resume_of_the_first_job_keeps_what_was_appended(jobs, table):
     first.outcome()
     record.run(4, 9)
     again = jobs.resume(first)
-    assert again.wait() == 2 and "has extended it to 9 snapshots" in again.stderr, again.stderr
+    assert again.wait() == 1 and "is no longer what this call wrote" in again.stderr, again.stderr
     record.assert_reaches(9)
 
 
@@ -282,7 +280,7 @@ def test_a_resume_that_is_under_way_keeps_what_is_appended_meanwhile(jobs, table
     record.run(0, 5)
     record.run(4, 9)
     os.kill(again.process.pid, signal.SIGCONT)
-    assert again.wait() == 1 and "has extended it to 9 snapshots" in again.stderr, again.stderr
+    assert again.wait() == 1 and "another job has written it since" in again.stderr, again.stderr
     record.assert_reaches(9)
 
 
@@ -292,7 +290,7 @@ def test_a_machine_of_the_first_job_that_returns_keeps_what_was_appended(jobs, s
     assert [node.wait() for node in [start_node(name, program, machines=2) for name in "ab"]] == [0, 0]
     record.run(4, 9)
     for name in "ab":
-        assert start_node(name, program, machines=2).wait() == 2
+        assert start_node(name, program, machines=2).wait() == 1
     record.assert_reaches(9)
 
 

@@ -84,9 +84,6 @@ def test_a_record_that_a_dead_job_had_set_aside_is_not_begun_anew(jobs, script, 
     killed = jobs.spawn(["env", f"LD_PRELOAD={BLOCKWORK.parent / 'libdraft_faults.so'}", "DRAFT_NO_EXCHANGE=1",
                          "DRAFT_DIE_IF_VACANT=1", sys.executable, path], jobs.folder / "job", cwd=path.parent)
     assert killed.wait() == -signal.SIGKILL
-    with pytest.raises(bw.BadInput, match="put it back: mv") as error:
-        append(record()[7:], output)
-    (path.parent / str(error.value).split("'")[1]).rename(output)
     xr.testing.assert_equal(append(record()[7:], output), record())
 
 

@@ -168,7 +168,8 @@ class BucketArea final : public StagingArea {
       return;
     }
     std::string objection = objection_to_claim(client_.get(claim_url()), root());
-    if (objection.empty()) objection = objection_to_unsettled(destination_);
+    if (objection.empty() || destination_.succession().replaced_stamp)
+      objection = objection_to_unsettled(destination_);
     if (!objection.empty()) throw BadInput(fmt::format("cannot write {}: {}", url(), objection));
   }
 

@@ -69,7 +69,7 @@ void BucketDraft::check_alive() const {
 void BucketDraft::check_copy(const std::string& url, const std::string& etag,
                              const Part& part) const {
   destination_.count_progress();
-  if (md5_in_etag(etag) == part.hash) return;
+  if (md5_in_etag(etag) == part.hash || md5_in_etag(etag) == md5_of_parts({&part.hash, 1})) return;
   const Bytes found = read_excerpt(url, 0, part.size + 1).value_or(Excerpt()).bytes;
   if (md5_of(found) != part.hash) fail_for_bad_part(destination_, part, 1);
 }

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <mutex>
+#include <regex>
 #include <set>
 
 #include "base/threads.hpp"
@@ -138,6 +139,16 @@ std::string objection_to_claim(const std::optional<objects::Contents>& claim,
          attempt;
 }
 
+void fence_claimant(const Destination& destination, const objects::Contents& claim) {
+  const std::string attempt = Claim::of(claim.bytes).attempt;
+  const std::string start = beside(destination, ".blockwork-");
+  const std::regex rest(fmt::format(R"(\w+-{}-staged/attempt-[\w-]+/)",
+                                    short_hash(destination.area().output_name())));
+  if (!attempt.starts_with(start) || !std::regex_match(attempt.substr(start.size()), rest)) return;
+  objects::Client().remove(attempt + alive_name);
+  empty_attempt(destination, attempt);
+}
+
 // Those chunks are of a store that is not switched to yet, or no more. No reader looks at them.
 bool StoreListing::is_leftover(const std::string& key) const {
   return claim && keys_of_chunk(key).value_or(keys) != keys;
@@ -180,12 +191,17 @@ bool StoreListing::is_intact(Scrutiny scrutiny) const {
   if (seal_of_store(destination_, hashes, keys) == seal) return true;
   // The store has been edited, or else the server's ETags are no hashes, as when it encrypts.
   if (may_go_by_times(scrutiny, bytes, files.size()) && !has_newer) return true;
-  in_parallel(files.size(), requests_at_once, [&](std::size_t i) {
-    const auto& [object, hash] = files[i];
-    *hash = md5_of(read_excerpt(object->url, 0, object->bytes + 1).value_or(Excerpt()).bytes);
-    destination_.count_progress();
-  });
-  return seal_of_store(destination_, hashes, keys) == seal;
+  const auto matches_after_reading = [&](bool those_of_uploads) {
+    in_parallel(files.size(), requests_at_once, [&](std::size_t i) {
+      const auto& [object, hash] = files[i];
+      if ((object->etag.find('-') != std::string::npos) != those_of_uploads) return;
+      *hash = md5_of(read_excerpt(object->url, 0, object->bytes + 1).value_or(Excerpt()).bytes);
+      destination_.count_progress();
+    });
+    return seal_of_store(destination_, hashes, keys) == seal;
+  };
+  // The ETag of an upload is never a hash of its bytes.
+  return matches_after_reading(true) || matches_after_reading(false);
 }
 
 }  // namespace bw::io

@@ -38,6 +38,10 @@ struct Claim {
 std::string objection_to_claim(const std::optional<objects::Contents>& claim,
                                const std::string& area);
 
+// Fences the attempt to which that objects. An append does so, since a record must go on although
+// nobody resumes a job that has died. If that job is alive, it tries again.
+void fence_claimant(const Destination& destination, const objects::Contents& claim);
+
 // A writer never deletes a key outright, since that request could arrive during a later job. It
 // copies a tombstone of its own over it, and deletes the object if it is still that.
 std::string new_tombstone();

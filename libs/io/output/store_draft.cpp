@@ -81,6 +81,7 @@ class StoreDraft final : public BucketDraft {
           asking_the_store(destination_, [&] { return copy_into_attempt(earlier->second); });
       const std::lock_guard lock(mutex_);
       files_.emplace(keys[i], copy);
+      kept_files_.insert(copy.file);
     });
   }
 
@@ -208,25 +209,31 @@ class StoreDraft final : public BucketDraft {
     if (const std::string objection = objection_to_unsettled(destination_); !objection.empty()) {
       destination_.fail(objection);
     }
-    is_marked_ = true;
-    mark_as_unsettled(destination_, attempt_name());
+    abort_earlier_uploads(destination_, [&] { check_alive(); });
+    transfer_ = choose_transfer(destination_, !kept_files_.empty());
+    marker_ =
+        mark_as_unsettled(destination_, fs::path(attempt_).parent_path().filename(), transfer_);
     return StoreListing(destination_);
   }
 
-  std::string attempt_name() const { return fs::path(attempt_).parent_path().filename(); }
-
   // A marker that stays costs a later job a refusal at worst.
   void try_to_settle() noexcept try {
-    if (!std::exchange(is_marked_, false)) return;
-    settle(destination_, attempt_name(),
-           {.were_answered = !has_missed_an_answer_, .were_conditional = has_conditions_});
+    if (marker_.empty()) return;
+    settle(destination_, std::exchange(marker_, ""),
+           {.were_answered = !has_missed_an_answer_,
+            .were_conditional = has_conditions_ && transfer_ == Transfer::copies});
   } catch (const std::exception&) {  // NOLINT(bugprone-empty-catch)
   }
 
   bool try_to_claim() {
     const StoreListing found(destination_);
     if (const std::string objection = objection_to_claim(found.claim, area_); !objection.empty()) {
-      destination_.fail(objection);
+      if (!destination_.succession().replaced_stamp ||
+          !objection_to_unsettled(destination_).empty())
+        destination_.fail(objection);
+      check_alive();
+      fence_claimant(destination_, *found.claim);
+      return false;
     }
     claim_ = found.claim ? found.claim->object : objects::Object();
     check_alive();
@@ -274,7 +281,7 @@ class StoreDraft final : public BucketDraft {
     const std::string expected = last_seen_[key];
     lock.unlock();
     const std::string etag =
-        copy_of(part, [&](auto& from) { return replace(url_of(key), expected, from); });
+        copy_of(part, [&](auto& from) { return replace(url_of(key), expected, from, part); });
     lock.lock();
     return last_seen_[key] = etag;
   }
@@ -282,15 +289,24 @@ class StoreDraft final : public BucketDraft {
   // Fencing comes too late for a copy whose source the server has read. So each also names what it
   // is to replace, which has gone by the time that a later store has the key. A server that refuses
   // the condition although it holds has no such conditions, and is asked without.
-  std::string replace(const std::string& url, std::string expected, const std::string& from) {
+  std::string replace(const std::string& url, std::string expected, const std::string& from,
+                      const Part& part) {
     constexpr int max_tries = 10;
-    for (int tries = 1; has_conditions_; ++tries) {
+    const bool is_upload = transfer_ != Transfer::copies && !kept_files_.contains(part.file);
+    for (int tries = 1; is_upload || has_conditions_; ++tries) {
       try {
+        if (is_upload) {
+          return upload_over({from, static_cast<std::int64_t>(part.size)}, url, expected,
+                             {header_of_area(destination_)});
+        }
         return copier_.copy_over(from, url, expected);
       } catch (const objects::Refused& refusal) {
         // Another try of this request, or a fenced writer's, may have landed or be about to.
         const std::string found = client_.head(url).value_or(objects::Object()).etag;
-        if (found == expected && refusal.status != 409) break;
+        if (found == expected && refusal.status != 409) {
+          if (is_upload) throw;
+          break;
+        }
         if (tries == max_tries) fail_as_disturbed();
         expected = found;
       }
@@ -385,7 +401,9 @@ class StoreDraft final : public BucketDraft {
   std::atomic<bool> has_missed_an_answer_ = false;  // to a copy
   const objects::Client copier_{{.on_missed_answer = [this] { has_missed_an_answer_ = true; }}};
   objects::Object claim_;
-  bool is_marked_ = false;   // as unsettled
+  std::set<std::string> kept_files_;  // in the attempt; guarded by `mutex_` until it is sealed
+  Transfer transfer_ = Transfer::copies;
+  std::string marker_;       // while it has marked the store as unsettled
   bool has_chunks_ = false;  // under their keys
   bool is_there_ = false;    // the store already is what this one would be
 };

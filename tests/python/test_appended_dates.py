@@ -1,0 +1,95 @@
+"""After `census --append`, a record has every snapshot that it had, and every one that it was given."""
+
+import json
+import os
+
+import pytest
+import xarray as xr
+from oceans import swirls
+from test_census_append import FORMATS, Record
+from test_rival_jobs import catalog_alone, remove
+
+import blockwork as bw
+
+
+def give(record, files, days):
+    record.files = [files[day] for day in days]
+    return 0, len(days)
+
+
+@pytest.mark.parametrize("late", [2, 7, 20])  # the second has no eddies
+def test_a_day_that_came_late_is_refused_by_its_date(jobs, late):
+    record = Record(jobs, shape=(24, 1, 16, 24))
+    files = record.files
+    record.run(*give(record, files, [day for day in range(22) if day != late]))
+    record.assert_refuses(f"lacks the files' snapshot of 2001-01-{late + 1:02}", *give(record, files, range(1, 24)))
+    record.run(*give(record, files, [day for day in range(1, 24) if day not in (late, 10)]))
+    record.assert_reaches(give(record, files, [day for day in range(24) if day != late])[1])
+
+
+def test_so_it_is_if_the_note_lists_no_runs(jobs):
+    record = Record(jobs, shape=(24, 1, 16, 24))
+    record.names, files = record.names[:1], record.files
+    record.words = lambda first, end, prefix="": ["census", *record.files[first:end], f"-o {prefix}eddies.csv"]
+    days = [day for day in range(24) if day != 2]
+    record.run(*give(record, files, days[:-2]), faults="")
+    label, = jobs.folder.glob(".seal-*")
+    note = {key: value for key, value in json.loads(label.read_text()).items() if key not in ("runs", "input")}
+    label.write_text(json.dumps(note))
+    record.assert_refuses("lacks the files' snapshot of 2001-01-03", *give(record, files, range(1, 24)))
+    record.run(*give(record, files, days[1:]))
+    record.assert_reaches(give(record, files, days)[1])
+
+
+@pytest.mark.parametrize("table", [table for table, _ in FORMATS])
+def test_and_if_the_times_are_too_uneven_for_the_note(tmp_path, table):
+    ocean = xr.load_dataset(swirls((300, 1, 16, 24)).write(tmp_path / "ocean.nc"), decode_times=False)
+    ocean = ocean.assign_coords(time=ocean.time.copy(data=[day + day * day % 7 / 11 for day in range(300)]))
+
+    def append(days):
+        return bw.census(ocean.isel(time=list(days)), output=tmp_path / f"out.{table}", append=True, processes=2)
+
+    append([*range(5), *range(6, 298)])
+    with pytest.raises(bw.BadInput, match="snapshot of 2001-01-06"):
+        append(range(1, 300))
+    assert append([*range(1, 5), *range(6, 300)]).snapshot.max() == 298
+
+
+def test_a_day_that_is_missing_among_those_read_again_is_named(jobs):
+    record = Record(jobs, options="--gap 2")
+    record.run(0, 9)
+    record.assert_refuses("snapshot of 2001-01-08 must be read again", *give(record, record.files, [4, 5, 6, 8, 9]))
+
+
+@pytest.mark.parametrize("gone", [0, 2])
+def test_a_record_is_begun_anew_only_from_files_that_have_all_its_days(jobs, gone):
+    record = Record(jobs)
+    files = record.files
+    record.run(0, 5)
+    remove(jobs.folder / record.names[gone])
+    record.assert_refuses("snapshot of 2001-01-02 must be read again", *give(record, files, [0, *range(3, 9)]))
+    record.run(*give(record, files, range(9)))
+    record.assert_reaches(9)
+
+
+@pytest.mark.parametrize("chunks", [None, {}])
+def test_the_labels_of_another_dataset_are_not_extended(tmp_path, chunks):
+    ocean = xr.open_dataset(swirls((5, 1, 30, 40)).write(tmp_path / "ocean.nc"), chunks=chunks)
+
+    def census(factor, end, labels, **more):
+        bw.census(ocean.assign(u=ocean.u * factor).isel(time=slice(end)), output=tmp_path / "out.csv",
+                  labels=tmp_path / labels, processes=2, **more)
+
+    census(2, 3, "old.zarr")
+    census(3, 3, "new.zarr")
+    with pytest.raises(bw.BadInput, match="begun from other"):
+        census(3, 5, "old.zarr", append=True)
+    census(3, 5, "new.zarr", append=True)
+
+
+def test_without_extended_attributes_only_the_seal_is_left_beside_a_catalog(jobs):
+    record = catalog_alone(jobs)
+    for end in 2, 3, 4:
+        record.run(0, end, faults="")
+        assert "changed" not in jobs.latest.stderr
+    assert len([name for name in os.listdir(jobs.folder) if name.startswith((".seal-", "displaced-"))]) == 1
