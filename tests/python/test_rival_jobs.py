@@ -7,9 +7,7 @@ import signal
 import sys
 
 import netCDF4
-import pandas as pd
 import pytest
-import xarray as xr
 from harness import BLOCKWORK, wait_until, words
 from test_census_append import FORMATS, Record, contents, read
 from test_publishing import hooked
@@ -32,7 +30,6 @@ def has_stopped(jobs, job):
     if not os.path.lexists(link):
         return False
     wait_until(lambda: "T (stopped)" in open(f"/proc/{job.process.pid}/status").read(), "the stop")
-    link.unlink()
     return True
 
 
@@ -73,6 +70,7 @@ def test_a_job_that_is_stopped_at_each_step_of_publishing_while_another_runs(job
             slow = start_slow()
         if not has_stopped(jobs, slow):
             break
+        (jobs.folder / "stopped").unlink()
         was_published = catalog.exists() and read(catalog).snapshot.max() == 2
         quick = start_quick()
         is_refused = was_published and quick_kind == "resume"
@@ -95,6 +93,7 @@ def test_an_append_that_is_killed_at_each_step_on_nfs(jobs, monkeypatch, table, 
         job = record.start(step - 1, step + 1, faults=f"DRAFT_STOP_AT_STEP={step}")
         if not has_stopped(jobs, job):
             break
+        (jobs.folder / "stopped").unlink()
         job.kill()
         (jobs.resume(job) if resumes else record.start(step - 1, step + 1)).outcome()
     assert step > 9 and not list(jobs.folder.glob("displaced-*"))
@@ -164,7 +163,8 @@ def test_outputs_that_two_colliding_appends_have_mixed_are_made_again(jobs, ends
     record.assert_reaches(7)
 
 
-@pytest.mark.parametrize("call", ["bw.compute(sst, 'out.zarr', append_dim='time')", "bw.mean(sst, output='out.zarr')"])
+@pytest.mark.parametrize("call", ["bw.compute(sst, 'out.zarr', append_dim='time')",
+                                  "bw.reduce(sst, 'mean', output='out.zarr')"])
 @pytest.mark.parametrize("is_killed", [False, True])
 def test_calls_of_the_library_with_other_values(jobs, script, call, is_killed):
     path = script(f"""
