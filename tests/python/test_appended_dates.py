@@ -75,6 +75,7 @@ def test_a_record_is_begun_anew_only_from_files_that_have_all_its_days(jobs, gon
 @pytest.mark.parametrize("chunks", [None, {}])
 def test_the_labels_of_another_dataset_are_not_extended(tmp_path, chunks):
     ocean = xr.open_dataset(swirls((5, 1, 30, 40)).write(tmp_path / "ocean.nc"), chunks=chunks)
+    ocean = ocean.where(abs(ocean) < 2)
 
     def census(factor, end, labels, **more):
         bw.census(ocean.assign(u=ocean.u * factor).isel(time=slice(end)), output=tmp_path / "out.csv",

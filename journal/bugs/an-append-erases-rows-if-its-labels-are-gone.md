@@ -1,0 +1,13 @@
+# An append erases rows if the labels were deleted
+
+Group: output. Kind: lost data. Rank: 1. State: fixed.
+
+**Found by.** An independent check of outputs.
+
+**How it showed.** The labels were deleted, and so were the files of two days. The next append began a new catalog without those days, with status 0.
+
+**Cause.** Files counted as the whole record if they had its first time.
+
+**Fix.** The note lists the record's times. Every snapshot that a job makes again must be among those of its files.
+
+**Test.** `test_appended_dates.py::test_a_record_is_begun_anew_only_from_files_that_have_all_its_days`, `test_a_day_that_is_missing_among_those_read_again_is_named`
