@@ -66,6 +66,8 @@ bool is_program_unfinished(const bw::JobDir& dir) try {
   if (!is_slurms_dir && job.node->jobs_dir.empty()) return false;
   const bw::SequenceDir sequence(is_slurms_dir ? bw::program_dir_of(dir, job)
                                                : bw::fs::path(job.node->jobs_dir));
+  // A pool's job cannot be resumed, and its client is told how the program has ended.
+  if (bw::PoolDir::is_at(sequence.path().parent_path().parent_path())) return false;
   const int latest = sequence.latest_job();
   // Slurm's command marks an ending whenever it exits, but removes the last result only on success.
   if (is_slurms_dir || job.node->is_slurms) return sequence.has_result(latest);

@@ -128,13 +128,18 @@ int pool(const Words& words) {
   app.add_option("--listen", machine.listen,
                  "this host's name, for a pool on several hosts without Slurm (127.0.0.1)");
   bool cancel = false;
-  app.add_flag("--cancel", cancel, "only cancel the job that is running");
+  std::optional<int> job;
+  CLI::Option* const cancels =
+      app.add_flag("--cancel", cancel, "only cancel the job that is running");
+  app.add_option("--job", job, "with --cancel: only if it has this number (any)")->needs(cancels);
   // This command gives it to itself, for each machine.
   const CLI::Option* is_machine = app.add_option("--one-of", machine.machines_on_host)->group("");
   parse(app, words);
 
   if (cancel) {
-    bw::say(bw::detail::cancel_on_pool(dir) ? "the job is cancelled" : "no job is running");
+    bw::say(bw::detail::cancel_on_pool(dir, job) ? "the job is cancelled"
+            : job                                ? "that job is not running"
+                                                 : "no job is running");
     return 0;
   }
   if (!machine.store.empty()) machine.store = bw::fs::absolute(machine.store);

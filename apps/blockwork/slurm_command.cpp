@@ -81,7 +81,7 @@ class Allocation {
                        SlurmRun::current().is_requeue_of(last.run);
     // Slurm repeats --unchanged, but the user's word does not cover what has changed since.
     is_requeued_ = SlurmRun::current().is_requeue_of(last.run);
-    if (is_requeued_ && !handover_.resume_dir.empty()) unsetenv(bw::unchanged_variable);
+    if (is_requeued_) unsetenv(bw::unchanged_variable);
     LastCall{SlurmRun::current(), repeats_success_}.write(dir_);
     sequence_.forget_leaders();
   }
@@ -115,9 +115,20 @@ class Allocation {
               bw::command_on("resume", dir_.path())));
           return std::nullopt;
         }
-        if (may_pass_over && repeats_success_ && last->exit_status == 2) {
+        // An earlier call of the batch script may also have written this one's input again.
+        const bool is_refused = last->exit_status == 2 && is_requeued_ &&
+                                handover_.resume_dir.empty() &&
+                                status.state != bw::JobState::failed;
+        if (may_pass_over && is_refused) {
           bw::say(request_.dir +
-                  " holds the job of another call, so this one takes the next directory");
+                  " holds the job of another call, or of other input, so this one takes the next "
+                  "directory");
+          return std::nullopt;
+        }
+        if (has_lost_result(*last, ledger)) {
+          bw::say(
+              "the nodes' disks no longer give the result of this call, which had ended well, so "
+              "it starts again in a new directory");
           return std::nullopt;
         }
         const bool has_answer = status.state == bw::JobState::done && last->exit_status == 0;
@@ -412,6 +423,11 @@ class Allocation {
     return refused;
   }
 
+  bool has_lost_result(const Step& last, const bw::LedgerReading& ledger) const {
+    return repeats_success_ && !request_.store.empty() && bw::StopSignals::count() == 0 &&
+           (last.exit_status == 1 || is_done_elsewhere(ledger));
+  }
+
   bool is_refused_by_gate(const Step& step) const {
     return step.exit_status == 2 && bw::read_file(bw::mark_of_refused_work(dir_, step.machine)) ==
                                         std::to_string(launch_.value);
@@ -439,6 +455,8 @@ class Allocation {
       note_success();
       return 0;
     }
+    if (step.exit_status == 0 && !status.record)
+      bw::say("the program has ended without running a job");
     bw::say(fmt::format("that was {}; what each machine printed is in {}", step.node.name,
                         dir_.logs().string()));
     return *step.exit_status == 2 ? 2 : 1;
@@ -586,8 +604,10 @@ int slurm(const Words& words) {
   const Request first = request;
   for (int number = 2;; ++number) {
     if (is_default) request.dir = default_dir(command);
-    if (const std::optional<int> status = Allocation(request, command).run(is_default)) {
-      return *status;
+    // A numbered name may be that of another call of the first allocation.
+    if (number == 2 || is_free_for(bw::JobDir(request.dir), command)) {
+      if (const std::optional<int> status = Allocation(request, command).run(is_default))
+        return *status;
     }
     unsetenv(bw::handover_variable);  // What follows is no resume.
     if (!is_default)

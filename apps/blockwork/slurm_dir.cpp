@@ -26,16 +26,20 @@ void LastCall::write(const bw::JobDir& dir) const {
                    bw::Durable::yes);
 }
 
-std::string default_dir(std::vector<std::string> command) {
+bool is_free_for(const bw::JobDir& dir, std::vector<std::string> command) {
+  if (!dir.holds_job()) return true;
   for (std::string& word : command) word = bw::objects::without_signatures(word);  // as job.json is
   const SlurmRun run = SlurmRun::current();
+  const SlurmRun last = LastCall::in(dir).run;
+  const bool is_requeued = last.job_id.empty() ? run.restarts > 0 : run.is_requeue_of(last);
+  return is_requeued && dir.read().command == command;
+}
+
+std::string default_dir(const std::vector<std::string>& command) {
+  const std::string first = "blockwork-" + SlurmRun::current().job_id;
   for (int call = 1;; ++call) {
-    std::string name = "blockwork-" + run.job_id + (call == 1 ? "" : fmt::format(".{}", call));
-    const bw::JobDir dir(name);
-    if (!dir.holds_job()) return name;
-    const SlurmRun last = LastCall::in(dir).run;
-    const bool is_requeued = last.job_id.empty() ? run.restarts > 0 : run.is_requeue_of(last);
-    if (is_requeued && dir.read().command == command) return name;
+    std::string name = first + (call == 1 ? "" : fmt::format(".{}", call));
+    if (is_free_for(bw::JobDir(name), command)) return name;
   }
 }
 

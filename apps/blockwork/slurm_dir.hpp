@@ -20,7 +20,9 @@ struct LastCall {
 
 // blockwork-JOBID, and then blockwork-JOBID.2 and so on. After a requeue, a command gets the first
 // directory that the same command had before.
-std::string default_dir(std::vector<std::string> command);
+std::string default_dir(const std::vector<std::string>& command);
+// Whether it holds no job, or that of the same call from before Slurm has requeued this job.
+bool is_free_for(const bw::JobDir& dir, std::vector<std::string> command);
 
 // Throws BadInput if `dir` has a name that a job under Slurm needs.
 void check_unused(const bw::JobDir& dir);

@@ -13,6 +13,7 @@
 #include "check/check.hpp"
 #include "job/failed_start.hpp"
 #include "job/printed_text.hpp"
+#include "job/program_dir.hpp"
 #include "job/stop_signals.hpp"
 #include "launcher/launch.hpp"
 #include "launcher/leaving.hpp"
@@ -125,6 +126,7 @@ Result run_in_turn(const detail::Plan& plan, const RunOptions& options, const Fi
   const std::optional<Bytes> saved = sequence.take_turn(identity, plan.outputs, run, plan);
   if (sequence.has_ended()) sequence.exit_as_the_leader_did();
   if (result) return std::move(*result);
+  if (plan.stands_in) return {};
 
   auto shared = from_bytes<SharedResult>(saved.value());
   for (std::size_t i = 0; i < plan.outputs.size(); ++i) {
@@ -195,6 +197,11 @@ Result detail::launch(const Plan& plan, const RunOptions& options, const Finish&
   options.warn_of_misspellings();
   if (options.command.empty()) StopSignals::forget();  // a notebook's next cell is a new request
   leave_to_pool_if_asked(plan, options);
+  // Separate machines run it, since only a job gives them a leader for the rest of the program.
+  if (plan.stands_in && !takes_turns()) {
+    pass_over_job(options);
+    return {};
+  }
   if (const Launch& second =
           launch_of_second_plan()) {  // The first plan's launch goes on from here.
     check_outputs(plan, options);

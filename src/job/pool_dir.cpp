@@ -1,5 +1,6 @@
 #include "job/pool_dir.hpp"
 
+#include <fcntl.h>
 #include <fmt/format.h>
 
 #include "core/hash.hpp"
@@ -131,6 +132,19 @@ void PoolDir::remove(Hash request) const {
   std::error_code ignored;
   for (const fs::path& file : {payload_of(request), file_of(request)})
     fs::remove(through_held(file), ignored);
+}
+
+storage::File PoolDir::await(Hash request) const {
+  storage::File file(file_of(request), O_RDONLY);
+  struct flock lock = {.l_type = F_RDLCK};
+  fcntl(file.fd(), F_OFD_SETLK, &lock);
+  return file;
+}
+
+bool PoolDir::is_awaited(Hash request) const {
+  const storage::File file(file_of(request), O_RDONLY);
+  struct flock lock = {.l_type = F_WRLCK};
+  return file && fcntl(file.fd(), F_OFD_GETLK, &lock) == 0 && lock.l_type != F_UNLCK;
 }
 
 JobDir job_or_latest_of_pool(const fs::path& path) {

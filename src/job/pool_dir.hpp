@@ -54,6 +54,9 @@ class PoolDir {
   JobRequest read(Hash request) const;                                    // likewise
   fs::path payload_of(Hash request) const;
   void remove(Hash request) const;
+  // A client keeps the first open while it waits. Where there are no locks, none seems to wait.
+  storage::File await(Hash request) const;
+  bool is_awaited(Hash request) const;
 
  private:
   fs::path file_of(Hash request) const;

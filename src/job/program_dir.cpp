@@ -79,6 +79,7 @@ class ProgramDir {
       place.position = earlier->file.position;
       place.position.identity = identity;
       place.resumed = true;
+      place.is_new = options.is_library_call && options.dir.empty();
     } else {
       choose_dir(options, place);
       earlier_.pass();
@@ -95,6 +96,13 @@ class ProgramDir {
     }
     ++running_;
     return place;
+  }
+
+  void pass_over(const RunOptions& options) {
+    const std::lock_guard lock(mutex_);
+    look_back(options);
+    earlier_.pass_over_append();
+    if (dir_) note_going_on();
   }
 
   void end(const JobPlace& place, bool is_done, bool is_library_call) {
@@ -280,7 +288,13 @@ class ProgramDir {
   // has ended well. The first job goes last, since the others lie in its directory.
   static void clean_up(int status, void* self) {
     const ProgramDir& program = *static_cast<ProgramDir*>(self);
-    if (status != 0 || program.has_unfinished_job_ || getpid() != program.process_) return;
+    if (program.has_unfinished_job_ || getpid() != program.process_) return;
+    if (status != 0) {  // A quick call of the library has not named its directory.
+      const FinishedJob& first = program.finished_.front();
+      if (first.is_library_call && JobDir(first.dir).holds_job())
+        say(fmt::format("{} is kept for `blockwork resume`", first.dir.string()));
+      return;
+    }
     for (const FinishedJob& job : std::views::reverse(program.finished_)) job.clean_up();
   }
 
@@ -307,6 +321,11 @@ Program program_of(const RunOptions& options) {
   const char* const seed = std::getenv(hash_seed_variable);
   if (seed != nullptr && *seed >= '0' && *seed <= '9') program.hash_seed = seed;
   return program;
+}
+
+void pass_over_job(const RunOptions& options) {
+  if (!options.command.empty() && !Handover::from_environment().node)
+    ProgramDir::of_this_process().pass_over(options);
 }
 
 void set_start_directory(const std::string& dir) { start_directory = dir; }

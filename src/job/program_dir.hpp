@@ -13,6 +13,9 @@ namespace bw {
 
 // What a resume of a job that is launched with these options is to run.
 Program program_of(const RunOptions& options);
+
+// In place of the launch of a job that only stands in; see Plan::stands_in.
+void pass_over_job(const RunOptions& options);
 // For a program that may have changed its directory before it loaded this library.
 void set_start_directory(const std::string& dir);
 

@@ -52,7 +52,12 @@ bool is_versioned_by_contents(const std::string& path) {
 
 InputNote::InputNote(Rereadable input, const std::vector<FileStamp>& present)
     : input_(std::move(input)) {
-  for (const FileStamp& stamp : present) entries_.push_back({stamp, stamp});
+  std::error_code ignored;
+  for (const FileStamp& stamp : present) {
+    const std::string& path = path_of(entries_.size());
+    entries_.push_back(
+        {stamp, stamp, objects::is_url(path) ? "" : fs::absolute(path, ignored).string()});
+  }
 }
 
 const std::string& InputNote::path_of(std::size_t index) const {
@@ -153,6 +158,11 @@ std::string InputNote::recall(const JobDir& dir, bool may_have_rewritten) {
   for (std::size_t i = 0; i < entries_.size(); ++i) {
     if (entries_[i].last == earlier[i].last) continue;
     if (is_versioned_by_contents(path_of(i))) return "";
+    // It cannot have been restored to another place if it is still in the first. Members of an
+    // ensemble may well have files of one name, size and time.
+    const bool is_another =
+        earlier[i].path != entries_[i].path && storage::status_of(earlier[i].path);
+    if (!earlier[i].contents && is_another) return "";
     if (!earlier[i].contents) in_doubt = path_of(i);
     if (earlier[i].contents && earlier[i].contents != hash_if_unchanged(i)) return "";
   }

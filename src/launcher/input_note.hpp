@@ -54,7 +54,8 @@ class InputNote {
  private:
   struct Entry {
     FileStamp first;
-    FileStamp last;  // at the latest launch
+    FileStamp last;      // at the latest launch
+    std::string path{};  // likewise
     std::optional<std::uint64_t> contents{};
     std::optional<EarlierOutput> output{};
   };

@@ -93,6 +93,11 @@ std::optional<Bytes> JobSequence::take_turn(Hash identity, const Outputs& output
   catching_up_.arrive();
   come_to(identity, plan);
 
+  if (plan.stands_in) identity = identity_in_place_of(identity);
+  if (plan.stands_in && dir_.has_ended(job_) && is_asked_again()) {
+    has_failed_ = false;
+    return std::nullopt;  // The program repeats its end, which needs no result.
+  }
   const bool must_run = !is_settled();
   must_run ? run_with_others(identity, outputs, run) : pass_finished_job(identity, outputs, run);
   std::optional<Bytes> saved = is_leader() ? std::nullopt : follow(identity, outputs, must_run);
@@ -103,6 +108,19 @@ std::optional<Bytes> JobSequence::take_turn(Hash identity, const Outputs& output
   catching_up_.leave_job(dir_, /*is_follower=*/!is_leader() && !has_ended());
   has_failed_ = false;
   return saved;
+}
+
+// For a job that only stands in (Plan::stands_in), where an earlier run may have had the real one.
+// Its result may be gone, or may never have been saved, but nothing is taken from that.
+Hash JobSequence::identity_in_place_of(Hash own) {
+  if (!dir_.has_result(job_) && node_.first.resumed && dir_.has_begun()) {
+    const std::optional<Record> record = node_.read_ledger(job_).record;
+    if (record && record->is_done() && job_ <= node_.jobs_begun_before) {
+      node_.save_draft(job_, Epoch(), {own, node_.machines, record->run, record->launch, {}});
+      dir_.confirm_draft(job_, Epoch());
+    }
+  }
+  return dir_.has_result(job_) ? node_.result_of(job_).identity : own;
 }
 
 void JobSequence::run_with_others(Hash identity, const Outputs& outputs,

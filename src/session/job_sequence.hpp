@@ -69,6 +69,7 @@ class JobSequence final : public JobInSession {
   void enter(int job);
 
   // Running it, or passing it.
+  Hash identity_in_place_of(Hash own);
   bool is_settled() const;
   void run_with_others(Hash identity, const Outputs& outputs, const detail::RunTurn& run);
   void run_job(Hash identity, const detail::RunTurn& run);

@@ -10,6 +10,7 @@
 #include "job/stop_signals.hpp"
 #include "launcher/printing.hpp"
 #include "objects/access.hpp"
+#include "objects/shared.hpp"
 #include "runtime/descendants.hpp"
 #include "session/pool_progress.hpp"
 #include "storage/permissions.hpp"
@@ -23,25 +24,42 @@ using session::Verdict;
 // So many of a pool's latest jobs keep their ledgers and logs.
 constexpr int jobs_kept = 32;
 
+// The requests that this process waits for, and whether another thread has asked to cancel each.
+struct Awaited {
+  fs::path pool;
+  bool is_cancelled = false;
+};
+using OwnRequests = objects::Shared<std::map<Hash, Awaited>>;
+
 class Submission {
  public:
   Submission(const PoolDir& pool, const JobRequest& request, std::string_view payload)
       : pool_(pool),
         machines_(request.machines),
         request_(pool.write(request, payload)),
-        client_(*jobs_, *seats_, to_bytes(request_), random_number()) {}
+        client_(*jobs_, *seats_, to_bytes(request_), random_number()) {
+    OwnRequests::with([&](auto& all) { all[request_] = {pool.path()}; });
+  }
   Submission(const Submission&) = delete;
-  ~Submission() { pool_.remove(request_); }
+  ~Submission() {
+    OwnRequests::with([&](auto& all) { all.erase(request_); });
+    pool_.remove(request_);
+  }
 
-  void await(const session::PoolProgress::Hook& on_progress) {
+  // Returns false if it has taken the job back, which is then to be sent again.
+  bool await(const session::PoolProgress::Hook& on_progress) {
     const StopSignals signals(on_progress ? StopSignals::Sigint::leave
                                           : StopSignals::Sigint::count);
     session::PoolProgress progress(pool_, on_progress);
     const Clock::time_point began_at = Clock::now();
     try {
-      while (StopSignals::count() == 0 && step()) {
+      while (StopSignals::count() == 0 && !is_cancelled_here() && step()) {
         fail_if_stuck();
         progress.show(client_, state_);
+        if (progress.waits_for_a_lost_machine()) {
+          cancel();
+          return client_.log().verdict() != Verdict{Verdict::Kind::cancelled};
+        }
         std::this_thread::sleep_for(
             std::clamp<Duration>((Clock::now() - began_at) / 50, 1ms, Timeouts::pool_poll));
       }
@@ -51,6 +69,7 @@ class Submission {
       throw;
     }
     cancel();
+    return true;
   }
 
   detail::PoolOutcome outcome() const {
@@ -63,6 +82,7 @@ class Submission {
                           : "stopped by a signal; the job may still run, so cancel it with: " +
                                 command_on("pool --cancel --dir", pool_.path()));
     }
+    if (is_cancelled_here() && is_over()) throw JobFailed("this process has cancelled the job");
     if (verdict && verdict->kind == Verdict::Kind::cancelled)
       throw JobFailed("another client has cancelled the job");
     throw JobFailed(fmt::format("the pool in {} has no machines left; {}", pool_.path().string(),
@@ -70,6 +90,10 @@ class Submission {
   }
 
  private:
+  bool is_cancelled_here() const {
+    return OwnRequests::with([&](const auto& all) { return all.at(request_).is_cancelled; });
+  }
+
   bool is_over() const {
     return state_ == Client::State::settled || state_ == Client::State::withdrawn;
   }
@@ -116,12 +140,15 @@ class Submission {
     fs::remove_all(through_held(pool_.job(job).path() / "stores"), ignored);
   }
 
-  // Its client may have died, and left the request.
+  // Its client may have died and left the request, or be suspended and still want the result.
   void remove_job(int job) const {
     if (job < 1) return;
     session::JobLog before(*jobs_, job - 1, "", 0);
-    if (before.refresh({}) && before.sequel() == session::Sequel::continued)
-      pool_.remove(from_bytes<Hash>(before.next_job()));
+    if (before.refresh({}) && before.sequel() == session::Sequel::continued) {
+      const Hash request = from_bytes<Hash>(before.next_job());
+      if (pool_.is_awaited(request)) return;
+      pool_.remove(request);
+    }
     std::error_code ignored;
     fs::remove_all(through_held(pool_.job(job).path()), ignored);
   }
@@ -148,6 +175,7 @@ class Submission {
   const PoolDir& pool_;
   const int machines_;
   const Hash request_;
+  const storage::File awaiting_ = pool_.await(request_);
   const std::unique_ptr<Registers> jobs_ = pool_.job_registers();
   const std::unique_ptr<Registers> seats_ = pool_.seat_registers();
   Client client_;
@@ -167,15 +195,27 @@ std::uint32_t own_umask() {
 
 detail::PoolOutcome run_in(const std::string& cwd, const PoolDir& pool,
                            const detail::PoolJob& job) {
-  const JobRequest request{{job.executable, job.command, cwd, program_of({}).hash_seed},
-                           job.server_key,
-                           pool.resources().machines,
-                           random_number(),
-                           objects::name_of_server(),
-                           own_umask()};
-  Submission submission(pool, request, job.payload);
-  submission.await(job.on_progress);
-  return submission.outcome();
+  while (true) {
+    const JobRequest request{{job.executable, job.command, cwd, program_of({}).hash_seed},
+                             job.server_key,
+                             pool.resources().machines,
+                             random_number(),
+                             objects::name_of_server(),
+                             own_umask()};
+    Submission submission(pool, request, job.payload);
+    if (submission.await(job.on_progress)) return submission.outcome();
+  }
+}
+
+bool cancel_running_job(const PoolDir& pool, const auto& is_meant) {
+  const std::unique_ptr<Registers> registers = pool.job_registers();
+  session::LatestJob latest(*registers, "", random_number());
+  const Verdict cancelled{Verdict::Kind::cancelled};
+  const bool is_current = latest.catch_up({});
+  if (is_current && (latest.log().verdict() || !is_meant(latest))) return false;
+  if (!is_current || !latest.log().settle(cancelled))
+    throw JobFailed("cannot write to " + pool.session().string());
+  return latest.log().verdict() == cancelled;
 }
 
 }  // namespace
@@ -203,16 +243,23 @@ int detail::relay_to_pool(const RunOptions& options) try {
   throw;
 }
 
-bool detail::cancel_on_pool(const std::string& dir) {
+bool detail::cancel_on_pool(const std::string& dir, std::optional<int> job) {
+  return cancel_running_job(PoolDir(dir), [&](const session::LatestJob& running) {
+    return !job || job == running.log().job();
+  });
+}
+
+bool detail::cancel_own_on_pool(const std::string& dir) {
   const PoolDir pool(dir);
-  const std::unique_ptr<Registers> registers = pool.job_registers();
-  session::LatestJob latest(*registers, "", random_number());
-  const Verdict cancelled{Verdict::Kind::cancelled};
-  const bool is_current = latest.catch_up({});
-  if (is_current && latest.log().verdict()) return false;
-  if (!is_current || !latest.log().settle(cancelled))
-    throw JobFailed("cannot write to " + pool.session().string());
-  return latest.log().verdict() == cancelled;
+  bool has_own = false;
+  OwnRequests::with([&](auto& all) {
+    for (auto& [request, own] : all) {
+      if (own.pool == pool.path()) has_own = own.is_cancelled = true;
+    }
+  });
+  return has_own || cancel_running_job(pool, [&](const session::LatestJob& running) {
+           return !pool.is_awaited(from_bytes<Hash>(running.submission()));
+         });
 }
 
 Resources detail::resources_of_pool(const std::string& dir) { return PoolDir(dir).resources(); }

@@ -43,8 +43,8 @@ void PoolProgress::show(const Client& client, Client::State state) {
   if (state == Client::State::queued) {
     const std::string line = fmt::format("waiting for job {} of the pool", job);
     if (std::exchange(waits_for_, job) != job)
-      say(fmt::format("{}; to cancel that: {} --cancel", line,
-                      command_on("pool --dir", pool_.path())));
+      say(fmt::format("{}; to cancel that: {} --cancel --job {}", line,
+                      command_on("pool --dir", pool_.path()), job));
     if (no_plan_.on_progress) no_plan_.on_progress(0, line);
     return;
   }
@@ -56,6 +56,13 @@ void PoolProgress::show(const Client& client, Client::State state) {
   if (!ledger_->latest().record || ledger_->latest().ended()) return;
   see_to_failures(job);
   see_to_lost_seats();
+}
+
+bool PoolProgress::waits_for_a_lost_machine() const {
+  if (!ledger_ || job_of_program_ != 1) return false;
+  const std::optional<CoordinatorStatus>& status = ledger_->latest().coordinator_status;
+  return status && status->awaits_second_store && !ledger_->latest().record->view->started() &&
+         roster_.present().size() == 1;
 }
 
 void PoolProgress::show_ledger(int job) {

@@ -80,7 +80,7 @@ void ProgramRunner::start(int job, const Bytes& submission) {
   exit_status_.reset();
   kill_at_.reset();
   try {
-    launch(from_bytes<Hash>(submission));
+    launch(request_.emplace(from_bytes<Hash>(submission)));
   } catch (const std::exception& error) {
     storage::try_replace_file(pool_.file_of(job_, name(), "err"),
                               fmt::format("blockwork: {}\n", error.what()), Durable::no);
@@ -106,6 +106,11 @@ void ProgramRunner::note_exit(int status) {
 // Until the job is settled, other machines may still read the store, unless it is on this one's
 // disk.
 void ProgramRunner::remove_idle_store() {
+  // A request may hold a signed URL, and a client that has died cannot remove it.
+  if (request_ && exit_status_ && pool_.is_settled(job_) == true) {
+    if (!pool_.is_awaited(*request_)) pool_.remove(*request_);
+    request_.reset();
+  }
   if (!exit_status_ || !has_store_) return;
   if (options_.store.empty() && pool_.is_settled(job_) != true) return;
   has_store_ = false;
@@ -132,6 +137,10 @@ AgentHost::Report ProgramRunner::report() {
   Report own{{Verdict::Kind::failed, name(), std::max(status, 1)}};
   try {
     const SequenceDir sequence(pool_.job(job_).path());
+    // A call may find its answer without any job, and then nobody leads the program.
+    if (status == 0 && !is_asked_to_leave_ &&
+        storage::is_name_taken(sequence.own_folder()) == false)
+      return {{Verdict::Kind::done, name()}, /*is_final=*/true};
     const int last = sequence.latest_job();
     if (!sequence.has_ended(last)) {
       own.is_final = status <= 2 && !is_asked_to_leave_ && has_job_failed(last);

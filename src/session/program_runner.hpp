@@ -49,7 +49,8 @@ class ProgramRunner final : public AgentHost {
 
   // The rest is about the latest job.
   int job_ = 0;
-  pid_t child_ = 0;  // unless the server runs it
+  pid_t child_ = 0;              // unless the server runs it
+  std::optional<Hash> request_;  // until that job is settled
   std::optional<int> exit_status_ = 0;
   std::optional<Clock::time_point> kill_at_;
   Clock::time_point interrupt_at_;

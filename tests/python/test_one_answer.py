@@ -7,13 +7,18 @@ import json
 import re
 import subprocess
 import sys
+import sysconfig
+import textwrap
 
 import numpy as np
 import pytest
 import xarray as xr
 from harness import TIMEOUT_SECONDS, Jobs
 from pools import start_pool
+from scripts import start_nodes, write
 from stopped_job import Stopped, compiled, package
+
+import blockwork as bw
 
 EXTENSION = """#include <Python.h>
 static PyObject* gain(PyObject* self, PyObject* none) { return PyLong_FromLong(GAIN); }
@@ -48,8 +53,6 @@ def module(source, path="lib/physics.py"):
 
 
 def library(source, path):
-    import sysconfig
-
     return lambda gain: {path: compiled(source, "-shared", f"-DGAIN={gain}", "-I" + sysconfig.get_path("include"))}
 
 
@@ -217,8 +220,6 @@ def test_a_job_keeps_its_work_on_the_word_that_the_order_does_not_matter(tmp_pat
 
 
 def test_separate_machines_refuse_a_set_whose_order_follows_addresses(jobs):
-    from scripts import start_nodes, write
-
     write(jobs, "steps = {np.sin, np.cos}\njob = bw.Job(blocks=2)\n"
                 "job.load(lambda: [step(0) for step in steps])\njob.run()")
     for node in start_nodes(jobs, "--ledger ledger"):
@@ -241,3 +242,63 @@ def test_a_call_of_the_library_obeys_the_clients_settings(tmp_path, pool, script
                 print("divide by zero" in str(error))
     """), pool], cwd=tmp_path, capture_output=True, text=True, timeout=TIMEOUT_SECONDS)
     assert done.stdout.splitlines() == ["None inf" if "keep_attrs" in setting else "True"] * 2, done.stderr
+
+
+MODEL = """
+import numpy as np
+class Basin:
+    depth = 1
+BASINS = {"Atlantic": Basin(), "Pacific": Basin()}
+ATLANTIC, LAND, rng = BASINS["Atlantic"], object(), np.random.default_rng(42)
+def basin_of(block): return [ATLANTIC, BASINS["Pacific"], LAND][block.id]
+def noise(): return rng.normal()
+"""
+SERIES = {
+    "an answer of the script's own class": """
+        class Warm:
+            def __init__(self): self.count = 100 - limit
+        for limit in 10, 50:
+            print([one.count for one in gathered(lambda: Warm())])
+    """,
+    "objects of a module that are compared by identity": """
+        from model import ATLANTIC, BASINS, LAND, basin_of
+        pacific, ATLANTIC.depth = BASINS["Pacific"], 5
+        print(gathered(lambda block: [ATLANTIC, pacific, LAND].count(basin_of(block)) * ATLANTIC.depth))
+    """,
+    "a generator in a module": "import model\nprint(gathered(model.noise), gathered(model.noise), model.noise())",
+    "shared generators under other names": """
+        import random
+        from numpy.random import rand
+        from random import gauss
+        np.random.seed(1), random.seed(2)
+        print(gathered(lambda: rand() + gauss()), gathered(lambda: np.random.rand() + random.random()), rand(), gauss())
+    """,
+    "a sequence that spawns": """
+        seeds = np.random.SeedSequence(3)
+        print([gathered(lambda: np.random.default_rng(seeds.spawn(1)[0]).random()) for _ in range(2)])
+    """,
+}
+
+
+@pytest.mark.parametrize("row", SERIES)
+def test_a_series_of_jobs_prints_on_a_pool_what_it_prints_here(tmp_path, pool, row):
+    (tmp_path / "model.py").write_text(MODEL)
+    (tmp_path / "series.py").write_text(textwrap.dedent("""
+        import numpy as np, blockwork as bw
+        def gathered(load):
+            job = bw.Job(blocks=3)
+            job.self_contained()
+            job.load(load, rereadable=True)
+            states = job.gather(lambda state: [state])
+            return list(job.run(processes=1).get(states))
+    """) + textwrap.dedent(SERIES[row]))
+    here, there = (subprocess.run([sys.executable, "series.py", *where], cwd=tmp_path, capture_output=True, text=True,
+                                  timeout=TIMEOUT_SECONDS) for where in ([], ["--pool", pool]))
+    assert here.returncode == there.returncode == 0 and here.stdout == there.stdout, here.stderr + there.stderr
+
+
+@pytest.mark.filterwarnings("ignore::UserWarning")
+def test_a_store_in_the_clients_memory_is_not_read_as_empty(pool):
+    xr.Dataset({"sst": ("x", np.ones(10))}).to_zarr("memory://only-here.zarr", mode="w")
+    with pytest.raises(bw.BadInput, match="memory://.*pool=False"):
+        bw.reduce(xr.open_zarr("memory://only-here.zarr").sst, "sum", self_contained=True, pool=pool)

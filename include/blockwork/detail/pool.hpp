@@ -38,7 +38,11 @@ int relay_to_pool(const RunOptions& options);
 // For a fork server's child, which calls no exit(): tells the other machines that it has ended.
 void end_program(int exit_status);
 
-bool cancel_on_pool(const std::string& dir);  // false if no job was running
+// These return whether they have cancelled anything. The first is for the job of that number, or
+// else for the one that is running. The second is for the jobs that this process has sent and still
+// waits for, or else for a running one whose client has died.
+bool cancel_on_pool(const std::string& dir, std::optional<int> job);
+bool cancel_own_on_pool(const std::string& dir);
 Resources resources_of_pool(const std::string& dir);
 
 }  // namespace bw::detail

@@ -8,6 +8,7 @@ import glob
 import hashlib
 import importlib.machinery
 import importlib.util
+import inspect
 import os
 import re
 import sys
@@ -150,6 +151,14 @@ def is_analysts(module: str) -> bool:
     if module not in sys.modules:
         return is_analysts(top)
     return file is not None and top != "blockwork" and not (is_standard(file) or installed_package(file))
+
+
+def is_analysts_code(value: Any) -> bool:
+    if inspect.isfunction(value):
+        return is_analysts(value.__globals__.get("__name__", ""))
+    if inspect.ismodule(value):
+        return is_analysts(value.__name__)
+    return isinstance(value, type) and is_analysts(str(value.__module__))
 
 
 def hash_of_files(files: Iterable[Path]) -> str:

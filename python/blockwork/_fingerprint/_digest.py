@@ -326,6 +326,10 @@ class Digest:
         self._known[id(value)] = value, str(fingerprint)
         self._assumed[id(value)] = value
 
+    def words(self) -> set[str]:
+        """The names and texts in the analyst's code that it has met."""
+        return {word for word in self._words if word not in self.left_out}
+
     def values_met(self) -> list[Any]:
         return [value for value, _ in self._known.values()]
 

@@ -51,14 +51,8 @@ def _hash_of_this_package() -> str:
     return _code.hash_of_files(sorted(Path(__file__).parents[1].rglob("*.py")))
 
 
-def _own_extensions() -> list[Path]:
-    """The analyst's compiled modules, wherever they lie. A digest knows their functions only by name."""
-    return [Path(file) for name, module in sorted(sys.modules.copy().items()) if type(module) is type(sys)
-            and str(file := vars(module).get("__file__", "")).endswith(".so") and _code.is_analysts(name)]
-
-
-def hash_of_code(runs_own_code: bool) -> str:
-    return _hash_of_this_package() + _code.hash_of_files([*_code_files(), *(_own_extensions() if runs_own_code else ())])
+def hash_of_code() -> str:
+    return _hash_of_this_package() + _code.hash_of_files(_code_files())
 
 
 def age_of_process_seconds() -> float:

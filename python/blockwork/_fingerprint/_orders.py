@@ -18,7 +18,7 @@ from typing import Any
 
 import numpy as np
 
-from ._code import imports_of, instructions, is_analysts, variables_of
+from ._code import imports_of, instructions, is_analysts, is_analysts_code, variables_of
 from ._digest import is_gone
 from ._variables import referents
 from .._errors import BadInput
@@ -84,7 +84,7 @@ def _use_of(name: str, code: types.CodeType) -> _Use:
 
 
 def _is_own_function(value: Any) -> bool:
-    return inspect.isfunction(value) and is_analysts(value.__globals__.get("__name__", ""))
+    return inspect.isfunction(value) and is_analysts_code(value)
 
 
 def _is_generated(code: types.CodeType) -> bool:

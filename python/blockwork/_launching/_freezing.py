@@ -15,17 +15,21 @@ import numpy as np
 
 from .. import _engine
 from .._errors import BadInput
-from .._fingerprint._code import imports_of, is_analysts
+from .._fingerprint._code import imports_of, is_analysts, is_analysts_code
 from .._fingerprint._digest import Digest
 from .._fingerprint._orders import InOrder, Orders, in_order
 from .._plans._block import Answer, Merged
 from .._plans._grid import Grid
 from .._reading._datasets import Dataset, Variable
 from .._reading._xarray import _NETCDF
-from .._workers._random import _generator_behind, _seeder_of
 from ._held_files import HeldByXarray, recipe_of_map
 from ._loaded_code import LoadedCode
 from ._settings import Settings
+from ._shared_objects import SharedObjects
+
+# The analyst's classes that a client has sent, by their ids there. An answer names them by those, since cloudpickle
+# would replace the methods of the client's class by copies, which have their own copy of the script's variables.
+_sent_classes: dict[int, type] = {}
 
 
 def _handle(kind: type, attributes: dict[str, Any]) -> Any:
@@ -33,6 +37,10 @@ def _handle(kind: type, attributes: dict[str, Any]) -> Any:
     handle: Any = object.__new__(kind)
     vars(handle).update(attributes)
     return handle
+
+
+def _sent_class(number: int) -> type:
+    return _sent_classes[number]
 
 
 def _links(targets: list[list[int]]) -> Any:
@@ -43,18 +51,13 @@ def _cached(function: Any, parameters: dict[str, Any]) -> Any:
     return functools.lru_cache(**parameters)(function)
 
 
-def _is_analysts_code(value: Any) -> bool:
-    if inspect.isfunction(value):
-        return is_analysts(value.__globals__.get("__name__", ""))
-    if inspect.ismodule(value):
-        return is_analysts(value.__name__)
-    return isinstance(value, type) and is_analysts(str(value.__module__))
-
-
 class Freezer(cloudpickle.Pickler):
-    """Each `dump` adds a value, which shares its objects with the earlier ones. `job` is the one that is to run."""
+    """Each `dump` adds a value, which shares its objects with the earlier ones. `job` is the one that is to run.
 
-    def __init__(self, job: Any = None) -> None:
+    A client gives `shared`. Without that, it freezes a machine's answer.
+    """
+
+    def __init__(self, job: Any = None, shared: SharedObjects | None = None) -> None:
         self.file = io.BytesIO()
         super().__init__(self.file)
         self._job = job
@@ -62,17 +65,22 @@ class Freezer(cloudpickle.Pickler):
         self.libraries: set[str] = set()  # the modules of the other functions
         self.opened: list[Any] = []  # what the machines will open again
         self.in_netcdf: list[Any] = []  # xarray's arrays
-        self._generators: dict[int, Any] = {}
+        self.shared = shared
 
     def reducer_override(self, value: Any) -> Any:
-        if inspect.isfunction(value) and not _is_analysts_code(value):
+        if inspect.isfunction(value) and not is_analysts_code(value):
             if (module := value.__globals__["__name__"]).startswith("IPython.") and inspect.unwrap(value) is io.open:
                 return getattr, (io, "open")  # A notebook has this wrapper in place of `open`.
             self.libraries.add(module)
-        elif _is_analysts_code(value):
+        elif is_analysts_code(value):
             self.code.append(value)
-        if (generator := _generator_behind(value)) is not None:
-            self._generators[id(generator)] = generator
+        if self.shared is not None and (recipe := self.shared.recipe(value)):
+            return recipe
+        if self.shared is None and isinstance(value, type):
+            for number in (number for number, one in _sent_classes.items() if one is value):
+                return _sent_class, (number,)
+        if self.shared is not None and type(value).__name__ == "MemoryFileSystem":
+            raise TypeError("its files in memory:// are only in this process")
         if isinstance(value, (Dataset, Variable)):
             self.opened.append(value)
         if isinstance(value, (Answer, Merged)):
@@ -96,18 +104,12 @@ class Freezer(cloudpickle.Pickler):
             return *recipe, added if is_extended and added else None
         return super().reducer_override(value)
 
-    def advance_generators(self) -> None:
-        """As a job does that runs here, so that the next one draws other numbers."""
-        for generator in self._generators.values():
-            if not isinstance(generator, np.random.SeedSequence):
-                _seeder_of(generator)
-
 
 class FreezerOfOrders(Freezer):
     """It keeps the order of some sets. Pickle asks no reducer about a set, and this way costs a call for each value."""
 
-    def __init__(self, job: Any, orders: Orders) -> None:
-        super().__init__(job)
+    def __init__(self, job: Any, shared: SharedObjects, orders: Orders) -> None:
+        super().__init__(job, shared)
         self._sets = {id(one): (number, set if isinstance(one, set) else frozenset, list(one))
                       for number, (_, one) in enumerate(orders.sets)}
 
@@ -157,11 +159,15 @@ class Fingerprint:
                  orders: Orders) -> None:
         self._parts, self._left_out = [*freezer.code, *freezer.opened], {*left_out, "open"}
         self._hash = (digest := _DigestOfThawed(self._left_out)).of(self._parts, steps)
-        self._imports = sorted({name for code in digest.code if inspect.isfunction(code) and _is_analysts_code(code)
+        self._imports = sorted({name for code in digest.code if inspect.isfunction(code) and is_analysts_code(code)
                                 for name in imports_of(code) if name in sys.modules and is_analysts(name)})
         self._imports += sorted(freezer.libraries)  # or a closure of theirs would pass for the analyst's
         sent = set(map(id, freezer.code))
         self._names = {name: one for name, one in vars(sys.modules["__main__"]).items() if id(one) in sent}
+        self._classes = {id(one): one for one in freezer.code if isinstance(one, type)}
+        _sent_classes.update(self._classes)
+        assert freezer.shared is not None
+        self.generators = freezer.shared.generators()
         self._settings, self._code = Settings(), LoadedCode()
         self._orders = orders.digests(_digest_of_thawed)
         self._roots = roots if self._orders else []
@@ -179,6 +185,8 @@ class Fingerprint:
         for module, name, one in self._sets_of_modules:
             if type(fresh := getattr(sys.modules.get(module), name, None)) in (set, frozenset) and fresh == one:
                 setattr(sys.modules[module], name, one)
+        _sent_classes.update(self._classes)
+        self.generators.take_over()
         self._settings.apply()
         self._code.check()
         self._files.hold()

@@ -8,6 +8,7 @@ from typing import Any
 
 from .. import _engine
 from .._errors import BadInput
+from .._fingerprint import _circumstances
 from ._notebook import is_in_notebook
 
 _REPEATED = ("kill", "freeze", "measure")
@@ -55,7 +56,8 @@ def _note_start_directory() -> None:
     main = sys.modules["__main__"]
     script = os.sep + sys.orig_argv[-len(sys.argv)] if len(sys.argv) <= len(sys.orig_argv) else ""
     if script and (getattr(main, "__file__", None) or "").endswith(script):
-        _engine.set_start_directory(os.fsencode(main.__file__.removesuffix(script) or os.sep))
+        _circumstances.start_directory = main.__file__.removesuffix(script) or os.sep
+        _engine.set_start_directory(os.fsencode(_circumstances.start_directory))
 
 
 _note_start_directory()

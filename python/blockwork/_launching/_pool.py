@@ -33,9 +33,16 @@ class Pool:
         """How many it has now. Raises BadInput if it has none."""
         return _engine.size_of_pool(self.dir)[0]
 
-    def cancel(self) -> bool:
-        """Cancels the job that the pool is running, whichever client sent it. Returns whether there was one."""
-        return _engine.cancel_on_pool(self.dir)
+    def cancel(self, job: int | None = None) -> bool:
+        """Cancels the calls that other threads of this process have sent, or else a job whose client has died.
+
+        Args:
+            job: the number of another client's job, as a waiting client is shown it. Only that one is then cancelled.
+
+        Returns:
+            Whether there was such a job.
+        """
+        return _engine.cancel_own_on_pool(self.dir) if job is None else _engine.cancel_on_pool(self.dir, job)
 
     def close(self) -> None:
         """Later jobs run on this host again. The pool itself goes on."""
@@ -89,12 +96,14 @@ def _key_of_server() -> str:
                                     for folder in folders for path in (folder, os.path.dirname(folder)))])
 
 
-def _payload(task: Any, job: Any, is_self_contained: bool) -> bytes:
+def _payload(task: Any, job: Any, is_self_contained: bool) -> tuple[bytes, Any]:
+    """Also returns the generators that the job may draw from."""
     from ._freezing import Fingerprint, Freezer, FreezerOfOrders  # cloudpickle is imported only when it is needed
+    from ._shared_objects import SharedObjects
 
     left_out = job._left_out if job else ()
     orders = Orders(roots := [task, job and job._variables.callbacks], left_out)
-    freezer = FreezerOfOrders(job, orders) if orders.sets else Freezer(job)
+    freezer = FreezerOfOrders(job, SharedObjects(), orders) if orders.sets else Freezer(job, SharedObjects())
     freezer.file.write(" ".join(sys.modules.keys() & PRELOADED).encode() + b"\n")
     freezer.dump((_search_path(), os.getcwd(), sys.argv if _options._is_script() else [""],
                   time.time() - _identity.age_of_process_seconds()))
@@ -107,10 +116,9 @@ def _payload(task: Any, job: Any, is_self_contained: bool) -> bytes:
         raise BadInput(f"`{freezer.code[0].__name__}` is your own code, and a pool's machines do not see what this "
                        "process has set in a package or in its environment. If the job takes nothing from there, say "
                        f"so with {'self_contained=True' if job is None else 'job.self_contained()'}")
-    freezer.dump(Fingerprint(freezer, left_out, job and (job._calls, job._identity), roots, orders))
-    freezer.advance_generators()
+    freezer.dump(fingerprint := Fingerprint(freezer, left_out, job and (job._calls, job._identity), roots, orders))
     freezer.file.write(hashlib.sha256(freezer.file.getbuffer()).digest())
-    return freezer.file.getvalue()
+    return freezer.file.getvalue(), fingerprint.generators
 
 
 def send(options: Any, task: Callable[[Callable[[Any], None]], Any], is_self_contained: bool, job: Any = None) -> Any:
@@ -118,7 +126,7 @@ def send(options: Any, task: Callable[[Callable[[Any], None]], Any], is_self_con
 
     Before it runs a job, the task calls `check` with the description of the steps of `job`, or with None.
     """
-    payload = _payload(task, job, is_self_contained)
+    payload, generators = _payload(task, job, is_self_contained)
     server = [sys.executable, "-c", _SERVER, *_search_path()]
     with _notebook.ProgressBar() as bar:
         status, out, err, result = _engine.run_on_pool(options, server, _key_of_server(), payload,
@@ -131,7 +139,9 @@ def send(options: Any, task: Callable[[Callable[[Any], None]], Any], is_self_con
         print(said, end="", file=sys.stderr)
         if status != 0:
             raise pickle.loads(result)
-    return pickle.loads(result)
+    value, states = pickle.loads(result)
+    generators.restore(states)
+    return value
 
 
 def _call(function: Callable, arguments: tuple, keywords: Mapping[str, Any], check: Callable[[Any], None]) -> Any:

@@ -59,7 +59,9 @@ def _run(payload: Path) -> Any:
     task, fingerprint = _freezing.thaw(unpickler), _freezing.thaw(unpickler)
     del contents, file, unpickler
     value = task(fingerprint.check)
-    return value.load() if _identity.downloads and hasattr(value, "load") else value  # those end with this process
+    if _identity.downloads and hasattr(value, "load"):  # Those end with this process.
+        value = value.load()
+    return value, fingerprint.generators.states()
 
 
 def _frozen_error(error: BaseException) -> bytes:

@@ -1,6 +1,5 @@
 """What a client has set in the packages that the library's own calls obey, for the machines of a pool."""
 
-import random
 import sys
 import warnings
 from typing import Any
@@ -12,7 +11,6 @@ _OF_XARRAY = ("arithmetic_", "keep_attrs", "use_", "netcdf_engine_order")  # The
 
 class Settings:
     def __init__(self) -> None:
-        self._generators = np.random.get_bit_generator(), random.getstate()
         self._errors = np.geterr()
         self._on_error = np.geterrcall() if {"call", "log"} & set(self._errors.values()) else None
         # NumPy reports an error of arithmetic by such a warning, which a filter may turn into an exception.
@@ -24,8 +22,6 @@ class Settings:
         self._dask = dask and {name: dask.config.get(name, {}) for name in ("array", "optimization")}
 
     def apply(self) -> None:
-        np.random.set_bit_generator(self._generators[0])
-        random.setstate(self._generators[1])
         np.seterr(**self._errors)
         np.seterrcall(self._on_error)
         if self._xarray:

@@ -9,7 +9,7 @@ from typing import Any, Literal, TypeVar
 import numpy as np
 
 from .. import _engine
-from .._fingerprint import _closed, _identity
+from .._fingerprint import _circumstances, _closed, _identity
 from .._launching import _node, _notebook, _options, _recipes
 from .._reading import _input
 from .._workers import _forking, _pickling, _state
@@ -19,6 +19,7 @@ from ._algorithm_steps import AlgorithmSteps
 from .._fingerprint._arguments import describes_its_steps
 from ._block import Answer, Merged, Outbox, PlanContext, RoutedOutbox, takes_block, with_block
 from .._reading._description import Adjacency
+from .._fingerprint._code import is_analysts_code
 from .._fingerprint._digest import Digest, as_input, digest_of
 from .._fingerprint._orders import Orders
 from .._reading._dimensions import joined_lessons, names_of
@@ -489,9 +490,10 @@ class Job(StatisticsSteps, OutputSteps, AlgorithmSteps, SlidingSteps):
         self._compare_dimensions_in_last_step(reachable)
         with job_input:
             self._last_check.declare(self._plan, self.grid, job_input)
+            is_node, words = bool(_node.shared_name()), digest.words()
             # The machines of one launch must agree on the orders. On one host, only a resume compares them.
-            rest = (_identity.hash_of_code(self._is_self_contained or not is_closed), job_input.identity,
-                    self._identity, _node.shared_name() and orders)
+            rest = (_identity.hash_of_code(), job_input.identity, self._identity, is_node and orders,
+                    any(map(is_analysts_code, digest.code)) and _circumstances.of(words, is_node))
             identity = repr((values, stamps, rest))
             loose = loose_values and _engine.LooseIdentity(repr((loose_values, rest)), rereadable)
             return self._launch(run_options, identity, loose, times, rereadable, is_closed, job_input, live, finish,

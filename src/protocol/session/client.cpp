@@ -27,7 +27,10 @@ Client::State Client::submit(Time now) {
     if (has_advanced == Answer::yes) continue;
     JobLog& last = latest_.log();
     const bool may_yet_land = proposed_after_ == last.job();
-    if ((is_cancelling_ || is_pool_silent_) && !may_yet_land) return State::withdrawn;
+    // It waits for silent machines as long as the client of the running job does.
+    if (last.verdict() && is_pool_silent_) is_pool_silent_ = roster_.present().empty();
+    const bool gives_up = last.verdict() ? is_pool_silent_ : is_pool_gone();
+    if ((is_cancelling_ || gives_up) && !may_yet_land) return State::withdrawn;
     if (!last.verdict()) return State::queued;
     proposed_after_ = last.job();
     is_answered_ = last.try_submit(now, submission_) != Answer::unanswered;

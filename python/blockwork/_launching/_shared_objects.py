@@ -1,0 +1,161 @@
+"""Objects of which a client has one, and of which a machine would get two: one by an import, and one as a copy.
+
+That matters where an object is compared by its identity, and for generators of random numbers. Those are sent as their
+place in a module, together with their state.
+"""
+
+import functools
+import importlib
+import pickle
+import random
+import sys
+from collections.abc import Iterator
+from typing import Any
+
+import numpy as np
+
+from .._fingerprint._code import is_analysts
+from .._workers._random import _generator_behind
+
+Place = tuple[Any, ...]  # the name of a module, and then attributes and keys
+
+_MAX_DEPTH = 4
+
+
+def _members(value: Any) -> dict[Any, Any]:
+    if type(value) is dict:
+        return {key: one for key, one in value.items() if type(key) in (int, str)}
+    if type(value) in (list, tuple):
+        return dict(enumerate(value))
+    if type(value) is np.random.Generator:
+        return {"bit_generator": value.bit_generator}
+    kind = value if issubclass(type(value), type) else type(value)
+    return dict(getattr(value, "__dict__", {})) if is_analysts(str(kind.__module__)) else {}
+
+
+def _member(value: Any, key: Any) -> Any:
+    return value[key] if type(value) in (dict, list, tuple) else getattr(value, key)
+
+
+def _at(place: Place, kind: type) -> Any:
+    """None if the import makes no such object there, since the client has put it there later."""
+    try:
+        found = functools.reduce(_member, place[1:], importlib.import_module(place[0]))
+    except (AttributeError, LookupError, TypeError):
+        return None
+    return found if type(found) is kind else None
+
+
+def _is_generator(value: Any) -> bool:
+    return type(value) is not random.SystemRandom and issubclass(type(value), (
+        random.Random, np.random.RandomState, np.random.Generator, np.random.BitGenerator, np.random.SeedSequence))
+
+
+@functools.lru_cache(maxsize=1024)
+def _is_plain(kind: Any) -> bool:
+    """Whether its objects are the analyst's, or bare, and have all their state in their attributes."""
+    hooks = {"__getstate__", "__new__", "__reduce__", "__reduce_ex__", "__setstate__", "__slots__"}
+    return all(is_analysts(str(base.__module__)) and base.__module__ != "__main__" and not hooks & vars(base).keys()
+               for base in kind.__mro__[:-1] if base.__module__ not in ("abc", "typing"))
+
+
+def _in_modules() -> Iterator[tuple[Place, Any]]:
+    found: list[tuple[Place, Any]] = [(("numpy.random", "rand", "__self__"), _generator_behind(np.random.rand)),
+                                      (("random", "seed", "__self__"), _generator_behind(random))]
+    for name, module in list(sys.modules.items()):
+        if module is not sys.modules["__main__"] and is_analysts(name) and getattr(module, "__file__", None):
+            found += [((name, key), one) for key, one in list(vars(module).items()) if key[:2] != "__"]
+    seen = set()
+    for place, value in found:  # which grows
+        if type(value) not in (int, float, str) and id(value) not in seen:
+            seen.add(id(value))
+            yield place, value
+            found += [((*place, key), one) for key, one in _members(value).items()] if len(place) <= _MAX_DEPTH else []
+
+
+def _state_of(generator: Any) -> Any:
+    if isinstance(generator, random.Random):
+        return generator.getstate()
+    if isinstance(generator, np.random.RandomState):
+        return generator.get_state(legacy=False)
+    generator = getattr(generator, "bit_generator", generator)
+    return generator.state, getattr(getattr(generator, "seed_seq", None), "state", None)
+
+
+def _restore(value: Any, state: Any) -> None:
+    if isinstance(value, random.Random):
+        value.setstate(state)
+    elif isinstance(value, np.random.RandomState):
+        value.set_state(state)
+    elif isinstance(value, np.random.SeedSequence):
+        np.random.SeedSequence.__init__(value, **state[0])
+    elif _is_generator(value):
+        (bits := getattr(value, "bit_generator", value)).state = state[0]
+        if state[1] is not None:
+            np.random.SeedSequence.__init__(bits.seed_seq, **state[1])
+    else:
+        vars(value).clear()
+        vars(value).update(state)
+
+
+def _own_or_new(place: Place, kind: type) -> Any:
+    return object.__new__(kind) if (found := _at(place, kind)) is None else found
+
+
+def _own_generator(place: Place, pickled: bytes) -> Any:
+    sent = pickle.loads(pickled)
+    if (own := _at(place, type(sent))) is None:
+        return sent
+    if place[0] == "numpy.random":  # The script may have given it another kind of bit generator.
+        np.random.set_bit_generator(sent._bit_generator)
+    _restore(own, _state_of(sent))
+    return own
+
+
+class SharedObjects:
+    """The client's, which it looks for in the analyst's modules."""
+
+    def __init__(self) -> None:
+        self._found = {id(value): (place, value) for place, value in _in_modules()
+                       if _is_generator(value) or _is_plain(type(value))}
+        self._sent_generators: dict[int, Any] = {}
+
+    def recipe(self, value: Any) -> Any:
+        """As `__reduce__` gives it, or None if a copy will do. Call it for all that is sent."""
+        if _is_generator(value):
+            self._sent_generators[id(value)] = value
+        if id(value) not in self._found:
+            return None
+        place, _ = self._found[id(value)]
+        if _is_generator(value):
+            return _own_generator, (place, pickle.dumps(value))
+        return _own_or_new, (place, type(value)), getattr(value, "__dict__", None), None, None, _restore
+
+    def generators(self) -> "Generators":
+        return Generators(list(self._sent_generators.values()),
+                          {place: one for place, one in self._found.values() if _is_generator(one)})
+
+
+class Generators:
+    """A job draws from each that it can reach, so that the next job gets other numbers. On a pool a machine does that,
+    and so it starts with the client's states, and sends its own back with the answer."""
+
+    def __init__(self, sent: list[Any], in_modules: dict[Place, Any]) -> None:
+        self._all: dict[Any, Any] = {**dict(enumerate(sent)), **in_modules}
+        self._pickled = {place: pickle.dumps(one) for place, one in in_modules.items()}
+
+    def __getstate__(self) -> dict[str, Any]:
+        """A machine is not to import a module only because it has a generator."""
+        return vars(self) | {"_all": {key: one for key, one in self._all.items() if key not in self._pickled}}
+
+    def take_over(self) -> None:
+        """On a machine, once it has imported the job's modules."""
+        self._all |= {place: _own_generator(place, pickled) for place, pickled in self._pickled.items()
+                      if place[0] in sys.modules}
+
+    def states(self) -> dict[Any, Any]:
+        return {key: _state_of(one) for key, one in self._all.items()}
+
+    def restore(self, states: dict[Any, Any]) -> None:
+        for key, state in states.items():
+            _restore(self._all[key], state)

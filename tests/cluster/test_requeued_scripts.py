@@ -1,0 +1,35 @@
+"""A batch script that Slurm queues again goes on with nobody attending. A variable is all that tells a requeue."""
+
+from harness import BLOCKWORK
+from test_slurm import slurm, wrap  # noqa: F401
+
+OWN_JOB = BLOCKWORK.parent / "setting_job"
+AGAIN = "export SLURM_RESTART_COUNT=1;"
+
+
+def last_answer(slurm, *script):  # noqa: F811
+    batch = wrap(slurm, "set -e; touch go; echo 1 1 1 1 0 5 >settings;", *script)
+    assert batch.wait() == "COMPLETED", batch.output("err")
+    return batch.output("out").splitlines()[-1]
+
+
+def test_the_word_in_its_environment_does_not_count_again(slurm):  # noqa: F811
+    call = f"BLOCKWORK_UNCHANGED=1 blockwork slurm --dir job --json -- {OWN_JOB}"
+    assert '"2 6 "' in last_answer(slurm, f"{call}; echo 2 2 2 2 0 6 >settings; {AGAIN} {call}")
+
+
+def test_a_resume_starts_again_beside_the_directory_of_another_call(slurm):  # noqa: F811
+    resume = "blockwork resume --unchanged --json blockwork-$SLURM_JOB_ID"
+    assert '"1 5 "' in last_answer(slurm, f"blockwork slurm -- {OWN_JOB}; blockwork slurm -- blockwork drill;",
+                                   f"{resume}; {AGAIN} {resume}")
+
+
+def test_a_finished_call_passes_although_the_nodes_disks_were_wiped(slurm):  # noqa: F811
+    call = "blockwork slurm --store $PWD/local --json -- blockwork drill"
+    assert "answer" in last_answer(slurm, f"{call}; rm -r local; {AGAIN} {call}")
+
+
+def test_an_unfinished_call_starts_again_if_an_earlier_one_has_replaced_its_input(slurm):  # noqa: F811
+    call = "blockwork slurm --json -- blockwork census sea.nc -o eddies.csv"
+    assert "eddies" in last_answer(slurm, f"blockwork synth 2,1,64,64 -o sea.nc; {call} >/dev/full || true;",
+                                   f"{AGAIN} blockwork synth 3,1,64,64 -o sea.nc; {call}")
