@@ -119,6 +119,9 @@ class Layout {
       check(nc_def_var_chunking(file_, variable, NC_CHUNKED, chunk.data()));
       if (!is_table) check(nc_def_var_deflate(file_, variable, 1, 1, deflate_level));
     }
+    // Every cell is written. With filling on, readers would take a byte of 255 or -127 for missing.
+    if ((type == NC_BYTE || type == NC_UBYTE) && !array.attributes.contains("_FillValue"))
+      check(nc_def_var_fill(file_, variable, NC_NOFILL, nullptr));
     describe(variable, array.attributes, type);
     // This is how xarray knows the bytes for booleans.
     if (array.type.kind == Kind::boolean)

@@ -1,21 +1,27 @@
-"""Joins an earlier output of `compute` with what is to follow it."""
+"""Joins an earlier output of `compute` with what is to follow it.
+
+The record is never decoded. The new part is encoded as the record is, and only stored numbers are compared and joined.
+"""
 
 import concurrent.futures
-import functools
 import hashlib
 import os
 from collections.abc import Hashable, Mapping
-from typing import Any, NamedTuple, cast
+from typing import Any, NamedTuple
 
 import numpy as np
 
 from .. import _engine
 from .._errors import BadInput
-from .._writing import _encoding, _outputs, _read_back
-from .._writing._dataset_output import encoded
-from ._dataset_call import as_dask, identity_of
-
-_UNDECODED = *_encoding.KEYS[1:], "missing_value", "_Unsigned"  # a field that has such an attribute is as it is stored
+from .._plans import _fields, _sources
+from .._reading import _input
+from .._writing import _outputs, _read_back
+from .._writing._attribute_rules import without_storage
+from .._writing._encoding import DECODERS, Encoding, Unencoded, decoding_of
+from .._writing._encodings import bounds_among, encodings_of, unencoded
+from .._writing._plain_values import is_stacked, kind_of
+from ._dataset_call import as_dask, identity_of, in_memory, is_large_coordinate
+from ._joined_cells import JoinedCells
 
 
 class Succession(NamedTuple):
@@ -30,175 +36,223 @@ def succession_of(path: Any, dataset: Any, dim: Hashable) -> Succession:
     if dim not in dataset.sizes:
         raise BadInput(f"`append_dim` names {dim!r}, which is no dimension of the field; choose from: "
                        f"{', '.join(map(str, dataset.sizes))}")
-    labels = dataset.variables[_name_of_labels(dataset, dim)]
+    labels = {name: dataset.variables[name] for name in _names_of_labels(dataset, dim)}
     stamp = _engine.stamp_of_earlier_output(_outputs.absolute(path).rstrip("/"))
-    return Succession(stamp, hashlib.sha256((stamp + identity_of({dim: labels})).encode()).hexdigest()[:32])
+    return Succession(stamp, hashlib.sha256((stamp + identity_of(labels)).encode()).hexdigest()[:32])
 
 
-def _kind_of(variable: Any) -> str:
-    """NumPy would join two kinds as objects, which could only be written as text."""
-    if variable.dtype == object and variable.size and (
-            calendar := getattr(variable[(0,) * variable.ndim].values.item(), "calendar", None)):
-        return f"dates of cftime's {calendar} calendar"
-    kinds = {"M": "dates of NumPy", "m": "durations", **dict.fromkeys("biufc", "numbers")}
-    return kinds.get(variable.dtype.kind, "text")
+def names_for_blocks(dataset: Any) -> list[Hashable]:
+    """The script computes the others: small coordinates, the bounds of dates, single numbers and texts."""
+    def is_for_blocks(name: Hashable, variable: Any) -> bool:
+        if name in dataset.coords or not isinstance(variable.dtype, np.dtype):
+            return is_large_coordinate(variable)
+        return variable.ndim > 0 and variable.dtype.kind in "biufcmM" and name not in bounds
+
+    bounds = bounds_among(dataset.variables)
+    return [name for name, one in dataset.variables.items() if one.size > 0 and is_for_blocks(name, one)]
 
 
-def _name_of_labels(dataset: Any, dim: Hashable) -> Hashable:
+def _has_dates(variable: Any) -> bool:
+    return variable.dtype.kind == "M" or (variable.dtype == object and variable.size > 0 and hasattr(
+        variable[0].values.item(), "calendar"))
+
+
+def _names_of_labels(dataset: Any, dim: Hashable) -> list[Hashable]:
     """Only they can tell a script that is run again from one that has more of the same values to append."""
-    names = [name for name, one in dataset.coords.variables.items()
-             if one.dims == (dim,) and (name == dim or _kind_of(one).startswith("dates"))]
-    if not names:
-        raise BadInput(f"{dim} has no coordinate, so a script that is resumed would append the same cells twice: give "
-                       f"it one, as with .assign_coords({dim}=...)")
-    return dim if dim in names else min(names, key=str)
+    if dim in dataset.coords and dataset.variables[dim].dims == (dim,):
+        return list(dataset.indexes[dim].names) if is_stacked(dim, dataset.variables[dim]) else [dim]
+    if names := [name for name, one in dataset.coords.variables.items() if one.dims == (dim,) and _has_dates(one)]:
+        return [min(names, key=str)]
+    raise BadInput(f"{dim} has no coordinate, so a script that is resumed would append the same cells twice: give "
+                   f"it one, as with .assign_coords({dim}=...)")
 
 
-def with_stored_labels(dataset: Any, encoding: Mapping[Hashable, Any]) -> Any:
-    """With the small coordinates as they will be read back, since their encoding may round them."""
-    import xarray
-
-    given = {name: one for name, one in dataset.coords.variables.items() if name in encoding and one.ndim < 2}
-    stored = xarray.Dataset({name: encoded(name, one, encoding[name]) for name, one in given.items()})
-    read = xarray.decode_cf(stored, **_decoding_like(dataset)).variables
-    return dataset.assign_coords({name: (one.dims, read[name].values, one.attrs) for name, one in given.items()})
+def _are_same(old: np.ndarray, new: np.ndarray, tolerance: float = 0) -> np.ndarray:
+    are_same = (old == new) | ((old != old) & (new != new))
+    return are_same | (abs(old - new) <= tolerance) if tolerance else are_same
 
 
-def _decoding_like(dataset: Any) -> dict[str, Any]:
-    from xarray.coders import CFDatetimeCoder
+class Append:
+    """Of `part` to the record at `path`. Raises BadInput unless the two differ only along `dim`."""
 
-    variables = {str(name): one for name, one in dataset.variables.items()}
-    numbers: dict[str, Any] = {name: False for name, one in variables.items() if one.dtype.kind in "biufc"}
-    dates = {name: CFDatetimeCoder(use_cftime=True) if one.dtype == object else CFDatetimeCoder(
-        time_unit=getattr(one.dtype, "unit", None) or cast(Any, np.datetime_data(one.dtype)[0]))
-        for name, one in variables.items() if _kind_of(one).startswith("dates")}
-    packed = {name: False for name, one in variables.items() if one.attrs.keys() & set(_UNDECODED)}
-    return dict(decode_times=numbers | dates or True, decode_timedelta=numbers or True, mask_and_scale=packed or True)
+    def __init__(self, path: Any, part: Any, dim: Hashable, encoding: Mapping[Hashable, Any]) -> None:
+        self._path, self._part, self._dim = os.fspath(path), part, dim
+        self._record = self._opened(**dict.fromkeys(DECODERS, False))
+        samples = {name: part.variables[name].to_base_variable().copy(deep=False, data=np.broadcast_to(
+            np.zeros((), _sources.type_of(part[name])), part[name].shape)) for name in names_for_blocks(part)}
+        self._small = in_memory(part.drop_vars(list(samples)), _input.Input())
+        self._variables = unencoded(path, self._small.variables, samples, encoding)
+        self._match_with_record()
+        # A script that is run again asks for the type that its first part had, before a later one widened the record.
+        widened = [error for one in self._variables.values() if (error := self._drop_narrower_type(one))]
+        self._encodings = encodings_of(self._variables)
+        self._along = [name for name, one in self._variables.items() if dim in one.sample.dims]
+        for name in self._variables:
+            if name not in self._along and not self._is_same(name, self._variables[name].record):
+                raise BadInput(f"cannot append to {self._path}: its {name}, which lacks {dim}, differs from the new "
+                               "one")
+        self.end_in_record = self._find_in_record()
+        """None unless the record has this part already, as it does when a script is run again."""
+        if self.end_in_record is None and widened:
+            raise widened[0]
 
+    def _opened(self, **decoding: Any) -> Any:
+        return _read_back.open_dataset(_outputs.absolute(self._path), decode_coords=False, **decoding)
 
-def earlier_output(path: Any, dataset: Any, dim: Hashable) -> Any:
-    """Lazily, and decoded as `dataset` is. Raises BadInput unless the two differ only along `dim`."""
-    earlier = _read_back.open_dataset(path := _outputs.absolute(path), **_decoding_like(dataset))
-    _refuse_other_layout(earlier, dataset, dim, path)
-    return earlier
+    def _match_with_record(self) -> None:
+        if odd := self._record.variables.keys() ^ set(map(str, self._variables)):
+            raise BadInput(f"cannot append to {self._path}: only one of it and the new field has {min(odd)}")
+        for name, one in self._variables.items():
+            old, new = self._record.variables[str(name)].to_base_variable(), one.sample
+            if set(old.dims) != set(new.dims) or {**old.sizes, self._dim: 0} != {**new.sizes, self._dim: 0}:
+                raise one.conflict(f"has the sizes {dict(old.sizes)}, and the new one {dict(new.sizes)}")
+            one.record, one.is_label = old, name in self._part.coords and new.dims == (self._dim,)
 
+    @staticmethod
+    def _drop_narrower_type(variable: Unencoded) -> BadInput | None:
+        if (given := variable.given_type()) is None or given == variable.record.dtype:
+            return None
+        error = variable.other_encoding("dtype")
+        if not np.can_cast(given, variable.record.dtype):
+            raise error
+        del variable.given["dtype"]
+        if variable.is_label and given.kind == variable.sample.dtype.kind == "f":
+            variable.sample = variable.sample.astype(given)
+        return error
 
-def unpacked_exactly(earlier: Any, later: Any, path: Any) -> Any:
-    """xarray may read packed integers as float32, and int64 with a fill value as float64. Both round them."""
-    stored = functools.cache(lambda: _read_back.open_dataset(
-        _outputs.absolute(path), **_decoding_like(later) | {"mask_and_scale": False}).variables)
-    for name, one in list(earlier.data_vars.items()):
-        is_scaled = (packing := one.encoding).keys() & {"scale_factor", "add_offset"}
-        if is_scaled and one.dtype == np.float32:
-            cells = as_dask(stored()[name]).astype(float)
-            cells = cells.where(cells != packing.get("_FillValue", np.nan))
-            cells = cells * float(packing.get("scale_factor", 1)) + float(packing.get("add_offset", 0))
-        elif not is_scaled and one.dtype != later[name].dtype == packing.get("dtype") in ("i8", "u8"):
-            cells = as_dask(stored()[name])
+    def _old(self, name: Hashable, record: Any = None) -> np.ndarray:
+        values = np.asarray((self._variables[name].record if record is None else record).values)
+        return self._encodings[name].kept(np.array(values.tolist(), str) if values.dtype.kind in "OT" else values)
+
+    def _new(self, name: Hashable) -> np.ndarray:
+        variable = self._variables[name]
+        return self._encodings[name].stored(np.asarray(variable.sample.transpose(*variable.record.dims).values))
+
+    def _is_same(self, name: Hashable, record: Any) -> bool:
+        """Whether the new part would be stored as this part of the record is."""
+        encoding = self._encodings[name]
+        if self._variables[name].is_in_memory:
+            return bool(_are_same(self._old(name, record), self._new(name), encoding.tolerance).all())
+        new = self._part.variables[name].to_base_variable().transpose(*record.dims)
+        new = new if new.chunks else new.chunk("auto")
+        are_same = record.chunk(new.chunksizes).data.map_blocks(
+            lambda old, cells: _are_same(encoding.kept(old), encoding.stored(_fields.unmasked(cells))), new.data,
+            meta=np.empty((0,) * new.ndim, bool))
+        # The pool's threads must have ended before the workers of a later job are forked.
+        with concurrent.futures.ThreadPoolExecutor() as pool:
+            return bool(are_same.all().compute(scheduler="threads", pool=pool))
+
+    def _positions_of_labels(self, names: list[Hashable]) -> tuple[np.ndarray, np.ndarray]:
+        """Of those in the record that the new part has too, and the reverse."""
+        import pandas
+
+        olds, news = [self._old(name) for name in names], [self._new(name) for name in names]
+        for name, old, new in zip(names, olds, news):
+            if tolerance := self._encodings[name].tolerance:
+                known = pandas.Index(np.unique(old[~np.isnan(old)]))
+                nearest = known.get_indexer(new, method="nearest", tolerance=tolerance)
+                new[nearest >= 0] = known[nearest[nearest >= 0]]
+        old_labels, new_labels = map(pandas.MultiIndex.from_arrays, ([one.astype(object) for one in arrays]
+                                                                     for arrays in (olds, news)))
+        return np.flatnonzero(old_labels.isin(new_labels)), np.flatnonzero(new_labels.isin(old_labels))
+
+    def _find_in_record(self) -> int | None:
+        names, dim = _names_of_labels(self._part, self._dim), self._dim
+        in_record, in_part = self._positions_of_labels(names)
+        labels = self._small.variables[names[0]].to_index()
+        if not in_part.size:
+            if kind_of(self._variables[names[0]].sample) == "dates" and names == [dim]:
+                self._refuse_earlier_dates(labels)
+            return None
+        picked = slice(in_record[0], in_record[-1] + 1) if (np.diff(in_record) == 1).all() else in_record
+        if len(in_record) == len(labels) and all(self._is_same(name, self._variables[name].record[{dim: picked}])
+                                                 for name in self._along):
+            return int(in_record[-1]) + 1
+        raise BadInput(f"cannot append to {self._path}: it has the {dim} {labels[in_part[0]]} already, "
+                       "but not all of the new values; select only what is new")
+
+    def _refuse_earlier_dates(self, labels: Any) -> None:
+        """Tracks, rolling means and slices of time would all be wrong in a record that is out of order."""
+        old, is_known = self._old(self._dim), ~labels.isna()
+        if old.size and (old[1:] >= old[:-1]).all() and (is_early := is_known & (self._new(self._dim) < old[-1])).any():
+            raise BadInput(f"cannot append to {self._path}: the new {self._dim} {labels[is_early][0]} lies before its "
+                           "last one. To insert it, join the two with xarray.concat and .sortby, and compute that into "
+                           "another output")
+
+    def chunks(self) -> dict[Hashable, int]:
+        own = [self._variables[name] for name in self._part.data_vars]
+        by_size = sorted(own, key=lambda one: (not one.is_in_memory, one.record.size, str(one.name)))
+        return {dim: length for one in by_size
+                for dim, length in one.record.encoding.get("preferred_chunks", {}).items() if dim in one.record.dims}
+
+    def joined(self) -> tuple[Any, dict[Hashable, Encoding]]:
+        """The Dataset to write, and the encoding of each of its variables."""
+        variables, encodings = {}, {}
+        for name, one in self._variables.items():
+            encodings[name] = Encoding(self._encodings[name].attrs)
+            if one.is_in_memory:
+                variables[name] = self._joined_in_memory(name)
+            elif name in self._along:
+                encodings[name] = both = JoinedCells(one, self._encodings[name], self._dim)
+                variables[name] = both.lazy(self._part.variables[name], self.chunks())
+            else:  # which has been shown to give the same stored numbers
+                variables[name] = self._part.variables[name].transpose(*one.record.dims)
+                encodings[name] = self._encodings[name]
+        return self._dataset_of(variables), encodings
+
+    def _joined_in_memory(self, name: Hashable) -> Any:
+        record, cells = self._variables[name].record, self._old(name)
+        if name in self._along:
+            cells = np.concatenate([cells, self._new(name)], record.dims.index(self._dim))
+        return type(record)(record.dims, cells)
+
+    def _dataset_of(self, variables: Mapping[Hashable, Any]) -> Any:
+        attrs = self._part.attrs | {key: value for key, value in self._record.attrs.items()
+                                    if key != "coordinates" and not key.startswith("blockwork")}
+        return type(self._part)({name: variables[name] for name in self._part.data_vars},
+                                {name: variables[name] for name in self._part.coords if name in variables}, attrs)
+
+    def result(self, written: Any = None) -> Any:
+        """The record up to the end of this part, and decoded as that is. `written` is what `joined` has become."""
+        import xarray
+
+        small = {name: self._encodings[name] for name in self._along if self._variables[name].is_in_memory}
+        large = {name: one for name, one in self._encodings.items() if not self._variables[name].is_in_memory}
+        if written is None:
+            opened = self._opened(**decoding_of(large), drop_variables=[
+                str(name) for name in self._variables if name not in large]).variables
+            found = {name: as_dask(opened[str(name)]) for name in large} | {
+                name: xarray.Variable(self._variables[name].record.dims, self._old(name)) for name in small}
         else:
-            if not is_scaled and packing.get("dtype") in ("i8", "u8") and np.result_type(
-                    one.dtype, later[name].dtype).kind in "fc":
-                _refuse_large_integers(stored()[name], name, path)
-            continue
-        earlier = earlier.assign({name: (one.dims, cells.data, one.attrs, packing)})
-    return earlier
+            found = {name: written.variables[name] for name in large} | {
+                name: self._joined_in_memory(name) for name in small}
+        variables = {name: self._as_given(name, _decoded(one, small[name]) if name in small else one)[
+            {dim: slice(self.end_in_record) for dim in one.dims if dim == self._dim}] for name, one in found.items()}
+        others = self._small.drop_dims(self._dim)
+        return self._dataset_of({name: others.variables[name] for name in others.data_vars} | variables).assign_coords(
+            others.coords)
+
+    def _as_given(self, name: Hashable, variable: Any) -> Any:
+        """With the record's attributes, but for those by which it has been decoded, and in the new part's time zone."""
+        import pandas
+
+        encoding, dtype = self._encodings[name], self._part.variables[name].dtype
+        attrs = without_storage(encoding.attrs)
+        if not encoding.decoding.get("mask_and_scale"):
+            attrs |= {key: value for key, value in encoding.attrs.items() if key in self._part.variables[name].attrs}
+        if kind_of(self._variables[name].sample) in ("dates", "durations"):
+            attrs = {key: value for key, value in attrs.items() if key not in ("units", "calendar")}
+        if isinstance(dtype, pandas.DatetimeTZDtype):
+            del attrs["time_zone"]
+            dates = pandas.DatetimeIndex(variable.values, tz="UTC").tz_convert(dtype.tz)
+            variable = type(variable)(variable.dims, dates)
+        variable.attrs = attrs
+        variable.encoding.pop("dtype", None)  # as in DatasetCall.run_and_read_back
+        return variable
 
 
-def _refuse_large_integers(stored: Any, name: Hashable, path: Any) -> None:
-    """They are about to pass through float64."""
-    cells = as_dask(stored)
-    is_large = ((cells > 2**53) | (cells < -2**53)) & (cells != stored.attrs.get("_FillValue", 0))
-    with concurrent.futures.ThreadPoolExecutor() as pool:
-        if is_large.any().compute(scheduler="threads", pool=pool):
-            raise BadInput(f"cannot append to {os.fspath(path)}: its {name} has integers that a part of another type "
-                           f"would round; convert the new one with .astype({stored.dtype.name!r})")
-
-
-def _refuse_other_layout(earlier: Any, later: Any, dim: Hashable, path: str) -> None:
-    def refuse(why: str) -> BadInput:
-        return BadInput(f"cannot append to {path}: {why}")
-
-    if odd := earlier.variables.keys() ^ later.variables.keys():
-        raise refuse(f"only one of it and the new field has {min(map(str, odd))}")
-    for name, new in later.variables.items():
-        old, new = earlier.variables[name].to_base_variable(), new.to_base_variable()
-        if set(old.dims) != set(new.dims) or {**old.sizes, dim: 0} != {**new.sizes, dim: 0}:
-            raise refuse(f"its {name} has the sizes {dict(old.sizes)}, and the new one {dict(new.sizes)}")
-        if _kind_of(old) != _kind_of(new):
-            raise refuse(f"its {name} holds {_kind_of(old)}, and the new one {_kind_of(new)}")
-        for key in ("units", "calendar", *_UNDECODED):
-            if str(old.attrs.get(key)) != str(new.attrs.get(key)):
-                raise refuse(f"its {name} has the {key} {old.attrs.get(key)}, and the new one {new.attrs.get(key)}")
-        if dim not in new.dims and not old.transpose(*new.dims).compute(scheduler="synchronous").equals(
-                new.compute(scheduler="synchronous")):
-            raise refuse(f"its {name}, which lacks {dim}, differs from the new one")
-
-
-def _is_stored_as(new: Any, old: Any) -> Any:
-    """Lazily, whether the cells are the same but for the rounding of the output's encoding."""
-    stored = np.dtype(old.encoding.get("dtype", old.dtype)) if old.dtype.kind == "f" else old.dtype
-    step = abs(old.encoding.get("scale_factor", 1))
-    old, new = (one if one.chunks else as_dask(one.to_base_variable()) for one in (old, new))
-    if old.dtype.kind == "f" and stored.kind != "f":
-        is_close = abs(old - new) <= step / 2 + 2 * np.finfo(old.dtype).eps * abs(old)
-    else:
-        is_close = old == (new.astype(stored) if stored.kind == "f" else new)
-    return (is_close | (old.isnull() & new.isnull())).all()
-
-
-def holds_already(earlier: Any, later: Any, dim: Hashable, path: Any) -> bool:
-    """As it does when a script is resumed. Raises BadInput if it has only some of the labels, or other values there."""
-    old_labels, labels = (one.variables[_name_of_labels(later, dim)].to_index() for one in (earlier, later))
-    if not (is_there := labels.isin(old_labels)).any():
-        return False
-    part = earlier.isel({dim: (is_given := old_labels.isin(labels))})
-    # The pool's threads must have ended before the workers of a later job are forked.
-    with concurrent.futures.ThreadPoolExecutor() as pool:
-        if old_labels[is_given].equals(labels) and all(
-                _is_stored_as(new, part.variables[name]).compute(scheduler="threads", pool=pool)
-                for name, new in later.variables.items() if dim in new.dims):
-            return True
-    raise BadInput(f"cannot append to {os.fspath(path)}: it has the {dim} {labels[is_there][0]} already, "
-                   "but not all of the new values; select only what is new")
-
-
-def up_to_end_of(part: Any, record: Any, dim: Hashable) -> Any:
-    """The record as it was when that part had just been appended, so that a script's second run is like its first."""
-    all_labels, labels = (one.variables[_name_of_labels(part, dim)].to_index() for one in (record, part))
-    return record.isel({dim: slice(np.flatnonzero(all_labels.isin(labels))[-1] + 1)})
-
-
-def joined(earlier: Any, later: Any, dim: Hashable) -> Any:
+def _decoded(stored: Any, encoding: Encoding) -> Any:
     import xarray
 
-    chunks = chunks_of(earlier)  # a block then computes only its own chunks of Dask
-    earlier, later = (part.assign({name: one.variable.chunk({own: chunks.get(own, -1) for own in one.dims})
-                                   for name, one in part.data_vars.items()
-                                   if one.chunks is None and one.dtype.kind in "biufc"}) for part in (earlier, later))
-    variables = {}
-    for name, new in later.variables.items():
-        old = earlier.variables[name].to_base_variable()
-        variables[name] = new if dim not in new.dims else xarray.Variable(
-            old.dims, xarray.Variable.concat([old, new.to_base_variable().transpose(*old.dims)], dim).data, new.attrs)
-    return xarray.Dataset({name: variables[name] for name in later.data_vars},
-                          {name: variables[name] for name in later.coords}, later.attrs)
-
-
-def chunks_of(earlier: Any) -> dict[Hashable, int]:
-    by_size = sorted(earlier.data_vars.values(), key=lambda one: (one.size, str(one.name)))
-    return {dim: length for one in by_size for dim, length in one.encoding.get("preferred_chunks", {}).items()}
-
-
-def encoding_of(earlier: Any, given: Mapping[Hashable, Any], path: Any) -> dict[Hashable, dict[str, Any]]:
-    """The earlier one of the variables that are floats when they are read. One of integers takes a type that holds both
-    parts. Raises BadInput if `given` would store the earlier values in another way, and so round them."""
-    for name, own in given.items():
-        old = earlier.variables[name]
-        for key in own.keys() & set(_encoding.KEYS) if old.dtype.kind in "biuf" else ():
-            ours, theirs = own[key], old.encoding.get(key)
-            if ours is not None and theirs != ours and ours == ours:  # a fill value of NaN changes nothing
-                raise BadInput(f"cannot append to {os.fspath(path)}: its {name} has the {key} {theirs}, and `encoding` "
-                               f"gives {ours}; leave that out")
-    return dict(given) | {name: {key: one.encoding[key] for key in _encoding.KEYS
-                                 if key in one.encoding and (key == "dtype" or not np.isnan(one.encoding[key]))}
-                          for name, one in earlier.data_vars.items() if one.dtype.kind == "f"}
+    alone = xarray.Dataset({"_": (stored.dims, stored.values, encoding.attrs)})
+    return xarray.Variable(stored.dims, xarray.decode_cf(alone, **decoding_of({"_": encoding}))["_"].values)

@@ -16,18 +16,10 @@ from .._plans import _sources
 from .._plans._block import Block
 from .._reading._lazy import sharing_reads
 from .._writing import _outputs
-from .._writing._dataset_output import Box, DatasetOutput, encoded
-from ._appending import Succession
+from .._writing._dataset_output import Box, DatasetOutput
+from ._appending import Succession, names_for_blocks
 from ._compute_blocks import ComputeBlocks
-from ._dataset_call import (DatasetCall, UnbroadcastFields, check_fits_in_script, identity_of, is_large_coordinate,
-                            is_real, slices_in)
-
-
-def _is_for_blocks(variable: Any, is_coordinate: bool) -> bool:
-    """The script computes the others: small coordinates, single numbers and texts."""
-    if is_coordinate or not isinstance(variable.dtype, np.dtype):
-        return is_large_coordinate(variable) and variable.size > 0
-    return variable.ndim > 0 and variable.size > 0 and variable.dtype.kind in "biufcmM"
+from ._dataset_call import DatasetCall, UnbroadcastFields, check_fits_in_script, identity_of, is_real, slices_in
 
 
 def _fields_of(arrays: Mapping[Hashable, Any]) -> UnbroadcastFields:
@@ -47,7 +39,7 @@ class Computation:
                  options: Mapping[str, Any], succession: Succession | None = None) -> None:
         self._dataset, self._named, self._encoding, self._options = dataset, named, encoding, options
         self._succession, self._original = succession, dataset
-        own = [name for name, one in dataset.variables.items() if _is_for_blocks(one, name in dataset.coords)]
+        own = names_for_blocks(dataset)
         # Zarr may list a store's arrays in another order on each machine.
         self._arrays = {name: dataset[name] for name in sorted(
             own, key=lambda name: (-dataset.variables[name].size, name in dataset.coords, str(name)))}
@@ -156,8 +148,7 @@ class Computation:
         """Nothing is left for the blocks, but a job still decides which machine writes."""
         if not self._frame.variables:
             raise BadInput("the Dataset has no variables to write")
-        stored = self._frame.assign({name: encoded(name, self._frame.variables[name], given)
-                                     for name, given in self._encoding.items()})
         self._call.each(lambda state, block: None)
-        self._call.run_and_write(lambda result: stored, path, *self._derived)
+        self._call.run_and_write(lambda result: self._frame, path, *self._derived, encoding=self._encoding,
+                                 replaced_stamp=self._succession.stamp if self._succession else None)
         return self._frame

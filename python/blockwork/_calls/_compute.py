@@ -11,7 +11,6 @@ from .._writing import _encoding
 from . import _appending
 from ._computation import Computation
 from ._compute_blocks import named_chunks
-from ._dataset_call import as_dask
 from ._matching import Fields
 
 _CHUNK_KEYS = "chunks", "chunksizes"
@@ -36,7 +35,7 @@ def compute(lazy: Any, output: str | os.PathLike | None = None, chunks: Mapping[
             its chunks and its encoding. It is written anew, so that it changes completely or not at all. The dimension
             needs a coordinate, by which an append that has been made already is known.
         encoding: for each variable's name, some of `dtype`, `scale_factor`, `add_offset`, `_FillValue` and `chunks`,
-            as in xarray; and for a coordinate of dates, `units` and `calendar`. A DataArray needs no name here.
+            as in xarray; and for dates, `units` and `calendar`. A DataArray needs no name here.
             Every output is compressed, so `zlib`, `complevel` and `shuffle` change nothing.
         options: run options, such as `machines=3` or `memory="4G"`.
 
@@ -78,15 +77,14 @@ def _compute_dataset(dataset: Any, output: Any, chunks: Any, append_dim: Hashabl
     if append_dim is None:
         return Computation(dataset, named, encoding, options).run(output)
     Fields.check_output(output)
-    if (succession := _appending.succession_of(output, dataset, append_dim)).stamp:
-        dataset = _appending.with_stored_labels(dataset, encoding)
-        earlier = _appending.earlier_output(output, dataset, append_dim)
-        encoding = _appending.encoding_of(earlier, encoding, output)
-        if _appending.holds_already(earlier, dataset, append_dim, output):
-            return _appending.up_to_end_of(dataset, as_dask(earlier), append_dim)
-        dataset = _appending.joined(_appending.unpacked_exactly(earlier, dataset, output), dataset, append_dim)
-        named = named_chunks(chunks or _appending.chunks_of(earlier), dict(dataset.sizes))
-    return Computation(dataset, named, encoding, options, succession).run(output)
+    if not (succession := _appending.succession_of(output, dataset, append_dim)).stamp:
+        return Computation(dataset, named, encoding, options, succession).run(output)
+    append = _appending.Append(output, dataset, append_dim, encoding)
+    if append.end_in_record is not None:
+        return append.result()
+    joined, encodings = append.joined()
+    named = named_chunks(chunks or append.chunks(), dict(joined.sizes))
+    return append.result(Computation(joined, named, encodings, options, succession).run(output))
 
 
 def _checked_encoding(encoding: Mapping[Hashable, Any], dataset: Any,
@@ -98,7 +96,7 @@ def _checked_encoding(encoding: Mapping[Hashable, Any], dataset: Any,
             raise BadInput(f"`encoding` takes a dict for each of some variables, and not {given!r} for {name!r}; "
                            f"choose from: {', '.join(map(str, dataset.variables))}")
         variable = dataset.variables[name]
-        of_dates = ("units", "calendar") if name in dataset.coords and variable.dtype.kind in "MmO" else ()
+        of_dates = ("units", "calendar") if variable.dtype.kind in "MmO" else ()
         if unknown := given.keys() - {*_encoding.KEYS, *of_dates, *_CHUNK_KEYS, *_COMPRESSION_KEYS}:
             raise BadInput(f"the encoding of {name} cannot have {min(unknown)!r}; choose from: "
                            f"{', '.join([*_encoding.KEYS, *of_dates, 'chunks'])}")

@@ -74,7 +74,7 @@ class ComputeBlocks:
     def _all_chunks(self, named: Lengths) -> Lengths:
         """As in xarray, other dimensions keep Dask's chunks, or are whole; but they are cut if a block has no room."""
         chunks = self.sizes | {dim: max(along) for one in reversed(self._variables)
-                               for dim, along in one.chunksizes.items()} | named
+                               for dim, along in one.variable.chunksizes.items()} | named
         for one in self._variables:
             max_cells = min(_MAX_CHUNK_CELLS, self._memory_bytes // 8 // self._workers // one.dtype.itemsize)
             while (cells := math.prod(map(chunks.__getitem__, one.dims))) > max_cells:

@@ -11,7 +11,7 @@ from typing import Any
 import numpy as np
 
 from .. import _engine
-from .._errors import BadInput
+from .._errors import BadInput, JobFailed
 from .._fingerprint._digest import Lookup, digest_of, without_remarks
 from .._plans import _fields, _merging, _sources
 from .._plans._block import Answer, Block, with_block
@@ -44,6 +44,14 @@ def identity_of(variables: Mapping[Hashable, Any]) -> str:
                             for name, one in variables.items()))
 
 
+def in_memory(dataset: Any, reader: _input.Input) -> Any:
+    """Computes the small variables that the script holds. The job is refused if their files change meanwhile."""
+    lazy = [one.data for one in dataset.variables.values() if one.chunks is not None]
+    # The pool's threads must have ended before the workers are forked.
+    with reader.files.reading(lazy), concurrent.futures.ThreadPoolExecutor() as pool:
+        return dataset.compute(scheduler="threads", pool=pool)
+
+
 class UnbroadcastFields(_matching.Fields):
     """Fields that match, but keep their own dimensions, as u and v do on a C-grid. Blocks may divide only `dims`.
 
@@ -68,11 +76,7 @@ class UnbroadcastFields(_matching.Fields):
         self.reader = _input.Input()
 
     def in_memory(self, dataset: Any) -> Any:
-        """Computes the small variables that the script holds. The job is refused if their files change meanwhile."""
-        lazy = [one.data for one in dataset.variables.values() if one.chunks is not None]
-        # The pool's threads must have ended before the workers are forked.
-        with self.reader.files.reading(lazy), concurrent.futures.ThreadPoolExecutor() as pool:
-            return dataset.compute(scheduler="threads", pool=pool)
+        return in_memory(dataset, self.reader)
 
     def read(self, source: Any, ranges: Sequence[range]) -> np.ndarray:
         """In the type that the source declares. The result may be a view that must not be changed."""
@@ -173,8 +177,14 @@ class DatasetCall(LibraryCall):
             variable.encoding.pop("dtype", None)  # or `_remembered` would take the script's own dates for moved ones
         return variables
 
-    def run_and_write(self, whole_of: Callable[[Any], Any], path: str | os.PathLike, *derived: str) -> Any:
-        """For a small result, which one of the machines that run the script makes of the job's, and writes."""
+    def run_and_write(self, whole_of: Callable[[Any], Any], path: str | os.PathLike, *derived: str,
+                      encoding: Mapping[Hashable, Any] = {}, replaced_stamp: str | None = None) -> Any:
+        """For a small result, which one of the machines that run the script makes of the job's, and writes.
+        An append gives the stamp of the record that it has read."""
         self.job._declare_provenance()
-        file = _engine.WholeFile(_outputs.absolute(path), self.job._plan)
-        return self.run(*derived, finish=lambda result: _outputs.write_from_memory(whole_of(result), file, path))
+        file = _engine.WholeFile(_outputs.absolute(path), self.job._plan)  # which replaces only what is there now
+        if replaced_stamp is not None and replaced_stamp != _engine.stamp_of_earlier_output(
+                _outputs.absolute(path).rstrip("/")):
+            raise JobFailed(f"cannot append to {os.fspath(path)}: another job or program has changed it; try again")
+        return self.run(*derived,
+                        finish=lambda result: _outputs.write_from_memory(whole_of(result), file, path, encoding))

@@ -115,7 +115,14 @@ def _open_output(path: str | os.PathLike, name: str, coords: Mapping[Hashable, A
     dataset = _read_back.open_dataset(_outputs.absolute(path), decode_times=undecoded, decode_timedelta=undecoded,
                                       mask_and_scale=packed or True)
     # The attribute `coordinates` cannot list a name that has a space.
-    return as_dask(dataset.set_coords([str(key) for key in coords if str(key) in dataset.data_vars])[name])
+    array = dataset.set_coords([str(key) for key in coords if str(key) in dataset.data_vars])[name]
+    # A file has no place for a time zone or an interval, and does not say which of the two kinds of date it was given.
+    own = {str(key): one.variable for key, one in coords.items() if str(key) in array.coords and (
+        not isinstance(one.dtype, np.dtype) or one.dtype == object != array[str(key)].dtype)}
+    if own:
+        array = array.assign_coords(own)
+        array.encoding.pop("dtype", None)  # or `_remembered` would take the script's own dates for moved ones
+    return as_dask(array)
 
 
 def as_dask(array: "xarray.DataArray") -> "xarray.DataArray":

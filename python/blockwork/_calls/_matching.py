@@ -10,6 +10,7 @@ import numpy as np
 from .._plans import _fields, _sources
 from .._reading import _input, _maps
 from .._writing import _outputs
+from .._writing._attribute_rules import without_storage
 from .._reading._datasets import Variable
 from .._reading._description import Adjacency, surplus_dims
 from .._reading._dimensions import is_reordered, is_same_coordinate, labels_of, names_of, stored_labels
@@ -17,14 +18,6 @@ from .._errors import BadInput
 from .._reading._packing import has_unmasked_land
 
 MAX_DIMS = 4
-
-# These describe how the input was stored, and would make a reader change the output's values.
-_STORAGE_ATTRIBUTES = {"_Encoding", "_FillValue", "_Unsigned", "actual_range", "add_offset", "coordinates", "dtype",
-                       "missing_value", "scale_factor", "valid_max", "valid_min", "valid_range"}
-
-
-def without_storage(attrs: Mapping[str, Any]) -> dict[str, Any]:
-    return {name: value for name, value in attrs.items() if name not in _STORAGE_ATTRIBUTES}
 
 
 def without_epoch(attrs: Mapping[str, Any]) -> dict[str, Any]:

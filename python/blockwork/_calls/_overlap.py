@@ -14,6 +14,7 @@ from .._launching import _options
 from .._plans import _fields, _sources
 from .._reading import _input
 from .._writing import _outputs
+from .._writing._stored_numbers import refuse_default_fill
 from . import _depth_check, _pieces
 from .._fingerprint._arguments import library_call
 from .._plans._block import Block
@@ -193,6 +194,7 @@ def map_overlap(func: Callable[..., np.ndarray], *fields: "xarray.DataArray", de
     def arrays_of(state: None, shape: list[int], ghost_shape: list[int], lent: Any) -> tuple[list, list]:
         box = [range(along.start, along.stop) for along in Block(call.job.grid, lent).bounds]
         result = _pieces.joined(functools.partial(result_of, lent), box, holes, cells, call.job.grid._periodic_axes)
+        refuse_default_fill("the result", result, {}, os.fspath(output))
         return [], [_outputs.cells_for_engine(result, has_ghosts=False)]
 
     file = call.output(output, "result")

@@ -103,10 +103,10 @@ class Variable:
 
     @property
     def attrs(self) -> dict[str, Any]:
-        """As the first of its files has them. If its values are unpacked, those that describe the stored
-        numbers are left out, since they would make a reader unpack a copy of the values again."""
+        """As the first of its files has them. Unless it is read as integers, those that describe the stored numbers
+        are left out, since they would make a reader unpack or mask a copy of the values again."""
         attrs = _attributes(self._raw)
-        if self.dtype.kind != "f" or not attrs.keys() & {"scale_factor", "add_offset", "_Unsigned"}:
+        if self.dtype.kind != "f":
             return attrs
         return {name: value for name, value in attrs.items() if name not in (*PACKING, *IN_STORED_UNITS)}
 

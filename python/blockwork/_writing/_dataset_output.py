@@ -11,9 +11,9 @@ import numpy as np
 from .. import _engine
 from .._plans._grid import Grid
 from . import _outputs
-from ._encoding import KEYS, Encoding
+from ._encoding import Box as Box, decoding_of
+from ._encodings import encodings_of, stored_variables, unencoded
 
-Box = Mapping[Hashable, range]  # the cells along each of some dimensions
 Lengths = dict[Hashable, int]
 
 _USUAL_CHUNK_CELLS = 1 << 19
@@ -43,18 +43,6 @@ def _chunk_of(extent: Lengths, divided: Collection[Hashable], exact: Lengths) ->
     return chunk
 
 
-def encoded(name: Hashable, variable: Any, given: Mapping[str, Any]) -> Any:
-    """A small variable in memory, as its encoding stores it."""
-    import xarray
-
-    if variable.dtype.kind in "MmO":
-        return xarray.conventions.encode_cf_variable(
-            xarray.Variable(variable.dims, variable.values, variable.attrs, dict(given)), name=name)
-    encoding = Encoding(name, variable, given)
-    return xarray.Variable(variable.dims, encoding.stored(variable.values.ravel()).reshape(variable.shape),
-                           encoding.attrs)
-
-
 class DatasetOutput:
     """Args:
         sizes: of all of the result's dimensions.
@@ -63,15 +51,15 @@ class DatasetOutput:
         given: the variables that the script writes.
         coords: the names, among both, of the coordinates.
         chunks: exact lengths, which divide those of a block.
-        encoding: for some of the variables, what `Encoding` takes.
+        encoding: as for `unencoded`.
     """
 
     def __init__(self, path: str | os.PathLike, grid: Grid, sizes: Lengths, lengths: Lengths,
                  samples: Mapping[Hashable, Any], given: Mapping[Hashable, Any], coords: Collection[Hashable],
                  attrs: Mapping[str, Any], chunks: Lengths, encoding: Mapping[Hashable, Any] = {}) -> None:
         self._sizes, self.samples, self._given = sizes, dict(samples), list(given)
-        self._packed = {name for name, own in encoding.items() if any(own.get(key) is not None for key in KEYS[1:])}
-        self._encodings = {name: Encoding(name, sample, encoding.get(name, {})) for name, sample in samples.items()}
+        variables = unencoded(path, given, samples, encoding)
+        self._encodings = encodings_of(variables)
         self._numbers = {name: number for number, name in enumerate(samples)}
         self._chunks = {name: _chunk_of({dim: lengths.get(dim, sizes[dim]) for dim in sample.dims}, lengths, chunks)
                         for name, sample in samples.items()}
@@ -90,19 +78,16 @@ class DatasetOutput:
                 own["coordinates"] = " ".join(listed)
             self.file.shaped_variable(str(name), list(map(str, sample.dims)), list(self._chunks[name].values()),
                                       _outputs._attributes(own))
-        _outputs.add_coordinates(self.file, {name: encoded(name, one, encoding[name]) if name in encoding else one
-                                             for name, one in given.items()})
+        _outputs.add_stored(self.file, stored_variables(variables, self._encodings))
 
     def decoding(self) -> dict[str, Any]:
-        """Arguments for opening what the blocks wrote. Numbers stay numbers even if their units name a date."""
-        plain = {str(name): False for name, one in self.samples.items() if one.dtype.kind in "biufc"}
-        unpacked = {name: False for name in plain.keys() - set(map(str, self._packed))}
-        return dict(mask_and_scale=unpacked or True, decode_times=plain or True, decode_timedelta=plain or True,
-                    drop_variables=list(map(str, self._given)))
+        """Arguments for opening what the blocks wrote."""
+        return decoding_of({name: self._encodings[name] for name in self.samples}) | {
+            "drop_variables": list(map(str, self._given))}
 
     def chunks_of(self, name: Hashable, box: Box, cells: np.ndarray) -> Iterator[tuple]:
         """What the engine's `write_chunks` takes. `cells` lie in `box` along the dimensions that the blocks divide."""
-        return self._cut(name, box, self._encodings[name].stored(cells))  # which may raise, so it is not deferred
+        return self._cut(name, box, self._encodings[name].stored_in(box, cells))  # which may raise, so is not deferred
 
     def _cut(self, name: Hashable, box: Box, cells: np.ndarray) -> Iterator[tuple]:
         chunk = self._chunks[name]

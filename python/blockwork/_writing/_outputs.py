@@ -18,8 +18,10 @@ from .._fingerprint._digest import without_remarks
 from .._launching._recipes import remade
 from .._errors import BadInput
 from .._plans._grid import Grid
-
-Attributes = Mapping[str, Any]
+from ._attribute_rules import Attributes, as_in_file
+from ._encoding import is_netcdf
+from ._encodings import stored_variables, unencoded
+from ._stored_numbers import refuse_default_fill, refuse_outside_range
 
 
 def _type_of(dtype: np.dtype) -> tuple[str, int]:
@@ -27,15 +29,12 @@ def _type_of(dtype: np.dtype) -> tuple[str, int]:
 
 
 def _attribute(value: Any) -> tuple:
-    """Numbers keep their type, and a list of texts stays one. Anything else becomes a text."""
-    items = np.ravel(value) if not isinstance(value, (str, Mapping)) else np.array([])
-    if items.size > 0 and items.dtype.kind in "iu":
-        return _type_of(items.dtype), "", items.astype(float).tolist(), items.astype("i8").tolist(), []
-    if items.size > 0 and items.dtype.kind == "f":
-        return _type_of(np.promote_types(items.dtype, "f4")), "", items.astype(float).tolist(), [], []
-    if np.ndim(value) > 0 and items.size > 0 and all(isinstance(item, str) for item in items):
-        return ("S", 1), "", [], [], list(map(str, items))
-    return ("S", 1), value.decode(errors="replace") if isinstance(value, bytes) else str(value), [], [], []
+    if isinstance(items := as_in_file(value), str):
+        return ("S", 1), items, [], [], []
+    if isinstance(items, list):
+        return ("S", 1), "", [], [], items
+    integers = [] if items.dtype.kind == "f" else items.astype("i8").tolist()
+    return _type_of(items.dtype), "", items.astype(float).tolist(), integers, []
 
 
 def _attributes(attrs: Attributes | None) -> dict[str, tuple]:
@@ -176,65 +175,27 @@ class Table:
         return len(arrays[0]), arrays
 
 
-def _storable(coordinate: Any) -> Any:
-    """Without the encoding of its old file. Intervals and pandas' other own types become text."""
-    import pandas
-    import xarray
-
-    values, attrs = np.asarray(coordinate.values), dict(coordinate.attrs)
-    if isinstance(coordinate.dtype, pandas.DatetimeTZDtype):  # the times of CF are in UTC
-        instants = pandas.to_datetime(values.ravel(), utc=True).tz_localize(None).to_numpy()
-        return xarray.Variable(coordinate.dims, instants.reshape(values.shape),
-                               attrs | {"time_zone": str(coordinate.dtype.tz)})
-    if values.dtype.kind == "T":  # text without a width, as from Zarr 3
-        values = np.array(values.tolist(), str)
-    if values.dtype == object and pandas.api.types.infer_dtype(values.ravel()) == "bytes":
-        values = values.astype(bytes)
-    if values.dtype == object and pandas.api.types.infer_dtype(values.ravel()) in ("integer", "floating"):
-        values = np.array(values.tolist())
-    if not isinstance(coordinate.dtype, np.dtype) and values.dtype.kind not in "biuf":
-        values = values.astype(str)
-        attrs.pop("_FillValue", None)  # bins have the attributes of the numbers that were binned
-    return xarray.Variable(coordinate.dims, values, attrs)
-
-
-def _is_stacked(name: Any, coordinate: Any) -> bool:
-    """No file can hold a MultiIndex. Its levels are coordinates too, and those are written."""
-    return coordinate.dims == (name,) and coordinate.to_index().nlevels > 1
-
-
-def add_coordinates(file: Any, coords: Mapping[Any, Any]) -> None:
-    """As xarray would store them: times become numbers with units."""
-    import xarray
-
-    for name, coordinate in coords.items():
-        if _is_stacked(name, coordinate):
-            continue
-        stored = xarray.conventions.encode_cf_variable(_storable(coordinate), name=name)
+def add_stored(file: Any, variables: Mapping[Any, Any]) -> None:
+    """Gives the engine's field what `stored_variables` has made."""
+    for name, stored in variables.items():
         values = np.asarray(stored.values)
         kind = "V" if values.dtype.kind == "S" else None  # the engine's "S" is text
-        if values.dtype.kind not in "biufcS":
-            values = np.char.encode(values.astype(str), "utf-8")
-            stored.attrs.pop("_FillValue", None)  # a number, which bins inherit in older versions of xarray
+        if values.dtype.kind == "U":
+            values = np.char.encode(values, "utf-8")
         file.coordinate(str(name), list(map(str, stored.dims)), (kind or values.dtype.kind, values.dtype.itemsize),
                         _plain(values).tobytes(), _attributes(stored.attrs))
 
 
-def declare_variable(file: Any, name: str, attrs: Attributes, coords: Mapping[Any, Any]) -> None:
-    """Gives the engine's field its one variable, which takes the type of the cells that it is given."""
-    if name in coords:
-        raise BadInput(f"the output's variable is named {name}, and so is a coordinate: rename that")
-    file.variable(name, _attributes(attrs))
-    add_coordinates(file, coords)
-
-
 def new_field(grid: Grid, path: str | os.PathLike, dims: Sequence[Any], coords: Mapping[Any, Any],
               name: str, attrs: Attributes) -> Any:
-    """The engine's field on a job's grid, with one variable."""
+    """The engine's field on a job's grid, with one variable, which takes the type of the cells that it is given."""
     if name in dims:
         raise BadInput(f"the output's variable is named {name}, and so is a dimension: rename that")
+    if name in coords:
+        raise BadInput(f"the output's variable is named {name}, and so is a coordinate: rename that")
     file = _engine.Field(absolute(path), grid._decomposition, list(map(str, dims)), {})
-    declare_variable(file, name, attrs, coords)
+    file.variable(name, _attributes(attrs))
+    add_stored(file, stored_variables(unencoded(path, coords)))
     return file
 
 
@@ -242,17 +203,26 @@ def cells_for_engine(array: np.ndarray, has_ghosts: bool) -> tuple:
     return _plain(array), _type_of(array.dtype), has_ghosts
 
 
-def write_from_memory(array: Any, file: Any, path: str | os.PathLike) -> None:
-    """Has xarray write a small DataArray or Dataset to the engine's WholeFile for `path`."""
-    array = array.reset_index([name for name, coordinate in array.coords.items() if _is_stacked(name, coordinate)])
-    array = array.assign_coords({name: _storable(coordinate) for name, coordinate in array.coords.items()})
-    dataset = array if hasattr(array, "data_vars") else array.to_dataset()
-    halves = {name: one.astype(np.float32) for name, one in dataset.items() if one.dtype == np.float16}
-    dataset = dataset.drop_encoding().assign(halves).assign_attrs(file.attributes())  # NetCDF lacks float16
+def _for_xarray(attrs: Attributes) -> dict[str, Any]:
+    in_file = {str(name): as_in_file(value) for name, value in attrs.items()}
+    return {name: one[0] if isinstance(one, np.ndarray) and one.size == 1 else one for name, one in in_file.items()}
+
+
+def write_from_memory(array: Any, file: Any, path: str | os.PathLike, encoding: Mapping[Any, Any]) -> None:
+    """Has xarray write a small DataArray or Dataset, as it is to be stored, to the engine's WholeFile for `path`."""
+    given = array if hasattr(array, "data_vars") else array.to_dataset()
+    stored = stored_variables(unencoded(path, given.variables, encoding=encoding))
+    for one in stored.values():
+        one.attrs = _for_xarray(one.attrs)
+        if is_netcdf(path) and one.dtype in (np.int8, np.uint8):
+            one.attrs.setdefault("_FillValue", False)  # which turns filling off, so that no byte counts as missing
+    dataset = type(given)({str(name): one for name, one in stored.items() if name not in given.coords},
+                          {str(name): one for name, one in stored.items() if name in given.coords},
+                          _for_xarray(given.attrs) | file.attributes())
     # Whatever Zarr's own settings say. In a bucket, the key of a chunk that is left out may have a tombstone.
     to_zarr = functools.partial(dataset.to_zarr, zarr_format=3, write_empty_chunks=True)
     with warnings.catch_warnings(action="ignore"):  # that Zarr 3 has not yet specified all that xarray writes
-        file.write(dataset.to_netcdf if os.fspath(path).endswith(".nc") else to_zarr)
+        file.write(dataset.to_netcdf if is_netcdf(path) else to_zarr)
 
 
 def declare_loop(file: Any, dimension: str, iterations: int, period: int) -> None:
@@ -286,7 +256,7 @@ def declare_field(grid: Grid, path: str | os.PathLike, like: Any, attrs: Attribu
         file.variable(name, _attributes(field_attrs))
         finders[name] = finder_of(field)
     if like is not None:
-        add_coordinates(file, coords)
+        add_stored(file, stored_variables(unencoded(path, coords)))
 
     def arrays_of(state: Any, shape: list[int], ghost_shape: list[int], lent: Any) -> tuple[list, list]:
         arrays = []
@@ -303,6 +273,10 @@ def declare_field(grid: Grid, path: str | os.PathLike, like: Any, attrs: Attribu
                 grid._dimensions.check_order(cells, shape, like)
             if array.dtype.kind not in "biufc":
                 raise ValueError(f"the field {name} holds {array.dtype}, not numbers")
+            own = array[tuple(slice((wide - length) // 2, (wide + length) // 2)
+                              for wide, length in zip(array.shape, shape))]
+            refuse_outside_range(name, own, _with_attributes(fields[name])[1])
+            refuse_default_fill(name, own, _with_attributes(fields[name])[1], os.fspath(path))
             arrays.append(cells_for_engine(array, list(array.shape) != shape))
         # The job may have learned the order of its dimensions only by reading.
         return dimensions(grid._dimensions.match), arrays

@@ -2,10 +2,12 @@
 
 import atexit
 import contextlib
+import functools
 import hashlib
 import os
 import shutil
 import tempfile
+import weakref
 from collections.abc import Callable, Iterator
 from typing import TYPE_CHECKING, Any
 
@@ -19,6 +21,9 @@ if TYPE_CHECKING:
     import xarray
 
 _STEP_BYTES = 64 << 20
+
+# All results from one file share a handle. If the file has strings, HDF5 may crash once one of two is closed.
+_managers: "weakref.WeakValueDictionary[tuple, Any]" = weakref.WeakValueDictionary()
 
 
 class _Reopener:
@@ -39,11 +44,16 @@ class _Reopener:
 
 
 def _open_file(path: str, **options: Any) -> "xarray.Dataset":
-    version = version_of(path)
+    import xarray
+
+    if (manager := _managers.get((path, version := version_of(path)))) is not None:
+        return xarray.open_dataset(manager.new_store(manager), **options)
     dataset = open_afresh(path, **options)
-    manager = dataset._close.__self__._manager
+    manager = (store := dataset._close.__self__)._manager
+    manager.new_store = functools.partial(type(store), mode="r", lock=store.lock)
     manager._opener = _Reopener(manager._opener, path, version)
     manager._opener.refuse_if_replaced()
+    _managers[path, version] = manager
     return dataset
 
 
