@@ -12,6 +12,7 @@ from . import _appending
 from ._computation import Computation
 from ._compute_blocks import named_chunks
 from ._matching import Fields
+from ._standing_in import stand_in
 
 _CHUNK_KEYS = "chunks", "chunksizes"
 _COMPRESSION_KEYS = "zlib", "complevel", "shuffle"  # every output is compressed anyway
@@ -81,6 +82,7 @@ def _compute_dataset(dataset: Any, output: Any, chunks: Any, append_dim: Hashabl
         return Computation(dataset, named, encoding, options, succession).run(output)
     append = _appending.Append(output, dataset, append_dim, encoding)
     if append.end_in_record is not None:
+        stand_in(options)
         return append.result()
     joined, encodings = append.joined()
     named = named_chunks(chunks or append.chunks(), dict(joined.sizes))
