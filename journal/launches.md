@@ -28,12 +28,24 @@ The hard question was the machine that starts a little late. No machine may trus
 | A counter: "the record's launch, plus one" | Two machines that return an hour apart get the same number |
 | **What the record was when the command was given** | It costs each machine one read of the ledger |
 
-So all processes that find no blocks placed get the same ticket. A later one gets a hash of the record's launch and of its members' instances. Two such processes share a ticket only if no machine was admitted between their starts, as when a stopped job is resumed everywhere.
+So all processes that find no blocks placed get the same ticket, if they have found [the same ledger](#evidence). A later one gets a hash of the record's launch and of its members' instances. Two such processes share a ticket only if no machine was admitted between their starts, as when a stopped job is resumed everywhere.
 That matters only where they may begin work of their own: in a job that has saved nothing, and in a program's next job after closed ones. There the largest group wins.
 
 What remains unproved is that settings are not edited between the commands of one launch, before its first callback. That is the same as giving two machines different copies of a file, and no ticket can see it.
 
 With `--peers`, a thousand machines must not all read the ledger. There a closed job draws no ticket. Any other draws it when the program reaches the job, which proves only that no work had begun by then, so the rule is stricter. The same goes for a machine whose ledger was silent at first.
+
+## Evidence
+
+9 January 2027. An independent check got two wrong answers from tickets: [an absent record](bugs/a-late-mount-gives-the-ticket-of-the-first-launch.md) and [a pause](bugs/machines-of-one-pause-share-a-ticket.md) each gave strangers the same one.
+
+Every ticket now follows from a random number, which the first command writes into the register `first-launch`. A folder that only looks like the ledger has another.
+A list of the commands' names, closed at the first callback, would prove a little more: it would not rest on a fresh reading of the record. But registers cannot be listed, so n machines would make n² reads, and the coordinator has no access to them.
+
+A late ticket also follows from `under_way_at` in the coordinator's status, which changes with each status that says running or paused. To count only admissions was not enough, since a machine may wait for hours in a pause or in quarantine.
+To count every status would have parted the machines of an ordinary resume, as soon as the first had become the coordinator. So a new coordinator that is not a member yet keeps its predecessor's value.
+
+In the simulator, one in four late machines finds an empty ledger at its command. The checker fails if two late processes share work although the job admitted a process, ran or was paused between their starts.
 
 ## The word is about one launch
 
@@ -54,12 +66,12 @@ The first replica of the result is one that may give it.
 
 At first a job that waited for the word made no epoch, since no member could take its blocks. So it admitted nobody, and its commit could keep one replica for the whole pause (seed 95750000422).
 It now admits a new node in an epoch that places no blocks. Leaving the dead members in the view, with their blocks, would not have done, since a machine that returns takes its old entry.
-Such epochs do not change the tickets, or machines that are resumed one after another could not begin the job again together.
+At first such epochs did not change the tickets, so that machines that are resumed one after another could begin the job again together. That was [wrong](#evidence).
 
 ## How it is checked
 
 The simulator's seeds from 90,000,000,000 repeat the ordinary scenarios with a ticket drawn at each boot. Its checker goes by when each process was really started, and not by tickets. The operator answers the pause with `--unchanged`.
-Three planted bugs show that it can fail. `tests/cluster/test_identity.py` has the routes on real processes.
+Five planted bugs show that it can fail. `tests/cluster/test_identity.py` has the routes on real processes.
 
 ## What it costs
 

@@ -268,6 +268,7 @@ class Allocation {
   // commit, so that none can go on.
   bool is_done_elsewhere(const bw::LedgerReading& ledger) const {
     if (!ledger.ended() || ledger.record->outcome->kind != bw::OutcomeKind::done) return false;
+    if (sequence_.has_result(job_)) return false;  // in the shared directory
     const bw::Record& record = *ledger.record;
     const Words holders = result_holders(record);
     const auto is_holder = [&](const Step& step) {

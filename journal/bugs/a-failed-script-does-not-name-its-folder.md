@@ -1,6 +1,6 @@
 # A script that fails after quick calls does not name the folder that it keeps
 
-Group: scripts. Kind: lesser fault. Rank: 3. State: open.
+Group: scripts. Kind: lesser fault. Rank: 3. State: fixed.
 
 **Found by.** Making small calls quiet.
 
@@ -8,6 +8,8 @@ Group: scripts. Kind: lesser fault. Rank: 3. State: open.
 
 **Cause.** The folder is kept for a resume, but a call names it only if that call fails or runs for a second.
 
-**To avoid it.** Give that folder to `blockwork resume`, or delete it.
+**Fix.** A script that exits with an error names the folder.
 
-**Test.** `test_known_issues_in_python.py::test_a_script_that_fails_names_the_folder_that_it_keeps`, which is expected to fail.
+**Test.** `test_resuming_series.py::test_a_script_that_fails_names_the_folder_that_it_keeps_and_its_resume_removes_that`.
+
+**Cost.** None.

@@ -1,4 +1,4 @@
-# A script cannot be resumed if a job has read its record between two appends
+# On separate machines, a script cannot be resumed if a job has read its record between two appends
 
 Group: scripts. Kind: broken promise. Rank: 3. State: open.
 
@@ -9,6 +9,9 @@ That check had reported the same of any job after a finished append, and of a no
 
 **Cause.** The second append has replaced the file that the `reduce` read, so its saved result is of other input.
 
+**Attempts.** It is fixed on one host: once a resume has found an append made, a job that matches no earlier one is computed again, in a new directory.
+Separate machines keep their jobs in one chain, and cannot put a new one before a job that is unfinished. To give the saved result unchecked could give that of other input.
+
 **To avoid it.** Run the script again, in a new directory. It skips the appends that have been made.
 
-**Test.** `test_known_issues_in_python.py::test_a_script_is_resumed_although_a_job_lies_between_its_appends`, which is expected to fail.
+**Test.** `test_resuming_series.py::test_so_it_is_on_separate_machines_although_a_job_lies_between_its_appends`, which is expected to fail.

@@ -21,7 +21,7 @@ const EarlierJobs::Job* EarlierJobs::find(const JobPosition& position) const {
     }
     if (earlier.ordinal == position.ordinal) in_its_place = &job;
   }
-  return same != nullptr || may_have_other_input_ ? same : in_its_place;
+  return same != nullptr || expects_other_jobs_ ? same : in_its_place;
 }
 
 const EarlierJobs::Job* EarlierJobs::in(const fs::path& dir) const {

@@ -32,9 +32,8 @@ class EarlierJobs {
   // Call one of these for each launch. No job is found twice.
   void take(const Job& job, const JobPosition& position);
   void pass() { ++ordinal_; }
-  // The program has found one of its appends made. Later ones may have replaced the record that the
-  // jobs between them have read, so from now on a job that matches none is new, and is not refused.
-  void pass_over_append() { may_have_other_input_ = true; }
+  // From now on, a job that matches none is new, and is not refused.
+  void expect_other_jobs() { expects_other_jobs_ = true; }
 
   std::vector<const Job*> still_to_come() const;
 
@@ -42,7 +41,7 @@ class EarlierJobs {
   std::vector<Job> jobs_;
   int ordinal_ = 0;
   int jobs_not_made_ = 0;
-  bool may_have_other_input_ = false;
+  bool expects_other_jobs_ = false;
 };
 
 }  // namespace bw

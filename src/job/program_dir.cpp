@@ -71,6 +71,7 @@ class ProgramDir {
     const std::lock_guard lock(mutex_);
     look_back(options);
     if (StopSignals::count() > 0) stop();
+    if (getpid() != process_) earlier_.expect_other_jobs();  // A child keeps no finished job.
     JobPlace place{.position = earlier_.position_of(identity, serial)};
     place.position.named_dir = named_dir_of(options);
     if (const EarlierJobs::Job* earlier = find(place.position)) {
@@ -101,7 +102,8 @@ class ProgramDir {
   void pass_over(const RunOptions& options) {
     const std::lock_guard lock(mutex_);
     look_back(options);
-    earlier_.pass_over_append();
+    // Later appends may have replaced the record that the jobs between them have read.
+    earlier_.expect_other_jobs();
     if (dir_) note_going_on();
   }
 

@@ -1,5 +1,7 @@
 """A batch script that Slurm queues again goes on with nobody attending. A variable is all that tells a requeue."""
 
+from pathlib import Path
+
 from harness import BLOCKWORK
 from test_slurm import slurm, wrap  # noqa: F401
 
@@ -33,3 +35,11 @@ def test_an_unfinished_call_starts_again_if_an_earlier_one_has_replaced_its_inpu
     call = "blockwork slurm --json -- blockwork census sea.nc -o eddies.csv"
     assert "eddies" in last_answer(slurm, f"blockwork synth 2,1,64,64 -o sea.nc; {call} >/dev/full || true;",
                                    f"{AGAIN} blockwork synth 3,1,64,64 -o sea.nc; {call}")
+
+
+def test_other_nodes_go_on_from_a_result_in_the_shared_directory(slurm):  # noqa: F811
+    first = slurm.submit("--nodes 2 --nodelist n0,n1 --wrap", Path(
+        f"blockwork slurm --store {slurm.dir}/local -- blockwork drill >/dev/full"))
+    assert first.wait() == "FAILED"
+    other = slurm.submit("--nodes 1 --nodelist n2 --wrap", Path(f"blockwork resume {first.dir}"))
+    assert other.wait() == "COMPLETED", other.output("err")

@@ -100,7 +100,8 @@ SETTINGS = {
     "a set that a callback makes under a seed": (MAKES, SEED, ""),
     "hash under a seed": (HASHES, SEED, ""),
     "a set": (WALKS, {}, "resume"),
-    "a set in a dict": (f"groups = dict(all={NAMES})\nvalue = lambda: " + WEIGHED.format("groups['all']"), {}, "resume"),
+    "a set in a dict": (f"groups = dict(all={NAMES})\nvalue = lambda: " + WEIGHED.format("groups['all']"),
+                        {}, "resume"),
     "a set in a module": (ELSEWHERE + "value = lambda: " + WEIGHED.format("physics.NAMES"),
                           {"lib/physics.py": f"NAMES = {NAMES}"}, "resume"),
     "a difference of sets": (DERIVES, {}, "pool resume"),
@@ -232,7 +233,7 @@ def test_a_call_of_the_library_obeys_the_clients_settings(tmp_path, pool, script
     done = subprocess.run([sys.executable, script(f"""
         import sys, warnings, blockwork as bw, numpy as np, xarray as xr
 
-        u = xr.DataArray(np.arange(16.).reshape(2, 8), dims=("time", "x"), name="u", attrs={{"units": "m"}}).chunk(time=1)
+        u = xr.DataArray(np.arange(16.).reshape(2, 8), dims=("time", "x"), name="u", attrs={{"units": "m"}}).chunk()
         {setting}
         for pool in False, sys.argv[1]:
             try:
@@ -302,3 +303,10 @@ def test_a_store_in_the_clients_memory_is_not_read_as_empty(pool):
     xr.Dataset({"sst": ("x", np.ones(10))}).to_zarr("memory://only-here.zarr", mode="w")
     with pytest.raises(bw.BadInput, match="memory://.*pool=False"):
         bw.reduce(xr.open_zarr("memory://only-here.zarr").sst, "sum", self_contained=True, pool=pool)
+
+
+def test_a_modules_setting_that_is_read_by_a_formatted_name_is_compared(tmp_path, start_client):
+    definitions = ELSEWHERE + "value = lambda: getattr(physics, 'gain'.upper())"
+    client = start_client(Stopped(tmp_path, definitions, {"lib/physics.py": "GAIN = 1"}), definitions)
+    assert client() == [11] * 3
+    assert "set a variable inside a module" in str(client("physics.GAIN = 30")[-1])

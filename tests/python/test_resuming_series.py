@@ -130,3 +130,15 @@ def test_a_script_that_fails_names_the_folder_that_it_keeps_and_its_resume_remov
     assert folder.name in failed.stderr.partition("after the call")[2]
     blockwork("resume", folder, check=True)
     assert not folder.exists()
+
+
+def test_a_script_is_resumed_although_its_children_have_made_calls(jobs):
+    fail_here("""
+        import multiprocessing
+        def of_all(how): return float(bw.reduce(sst, how))
+        least = of_all("min")
+        with multiprocessing.get_context("fork").Pool(1) as children:
+            print(least, *children.map(of_all, ["mean"]), of_all("max"))
+        fail_once()
+    """)
+    assert printed(jobs, ["resume", *Path().glob("blockwork-*")]) == "1.0 3.0 6.0\n"

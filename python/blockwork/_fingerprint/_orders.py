@@ -14,6 +14,7 @@ import numbers
 import sys
 import types
 from collections.abc import Callable, Container, Iterable, Iterator
+from types import FunctionType, ModuleType
 from typing import Any
 
 import numpy as np
@@ -34,7 +35,7 @@ _BLIND_FUNCTIONS = {"all", "any", "bool", "isinstance", "len", "max", "min", "so
 _BLIND_METHODS = {"__contains__", "add", "discard", "isdisjoint", "issubset", "issuperset"}
 _MAKERS = {"difference", "frozenset", "intersection", "set", "symmetric_difference", "union"}
 _HOLDERS = (dict, list, tuple, set, frozenset, collections.deque, functools.partial, property, staticmethod,
-            classmethod, type, types.FunctionType, types.MethodType, types.MappingProxyType, types.SimpleNamespace)
+            classmethod, type, FunctionType, types.MethodType, types.MappingProxyType, types.SimpleNamespace)
 
 
 def _span(step: dis.Instruction) -> tuple[tuple[int, int], tuple[int, int]]:
@@ -101,10 +102,10 @@ def _named_parts(value: Any) -> Iterator[tuple[str, Any]]:
         yield from {**(value.__kwdefaults__ or {}), **vars(value)}.items()
         words = {step.argval for step in instructions(code) if step.opcode in dis.hasname}
         modules = [*(one for _, one in named), *map(sys.modules.get, imports_of(value))]
-        for module in (modules := [one for one in modules if type(one) is types.ModuleType]):  # which grows
+        for module in (modules := [one for one in modules if type(one) is ModuleType]):  # which grows
             for name in sorted(words & vars(module).keys()) if is_analysts(module.__name__) else ():
                 yield name, (member := vars(module)[name])
-                modules += [member] if type(member) is types.ModuleType and member not in modules else []
+                modules += [member] if type(member) is ModuleType and member not in modules else []
     elif is_analysts(str((value if isinstance(value, type) else type(value)).__module__)) or (
             type(value).__name__.endswith("Namespace")):
         yield from getattr(value, "__dict__", {}).items()
@@ -119,7 +120,7 @@ def _parts(value: Any) -> list[tuple[str, Any]]:
         return [("", inspect.getattr_static(value, "__wrapped__", None))] if callable(value) else []
     named = list(_named_parts(value))
     covered = {id(getattr(value, "__dict__", None)), *(id(one) for _, one in named)}
-    if kind is types.FunctionType:
+    if kind is FunctionType:
         return named if _is_own_function(value) else [("", one) for one in referents(value) if callable(one)]
     return named + [("", one) for one in referents(value)
                     if type(one) not in (int, float, str, bytes) and id(one) not in covered]
@@ -138,7 +139,8 @@ class Orders:
     """
 
     def __init__(self, roots: Iterable[Any], left_out: Container[str] = ()) -> None:
-        found, names = [list(roots)], collections.defaultdict[int, set[str]](set)
+        found: list[Any] = [list(roots)]
+        names: dict[int, set[str]] = collections.defaultdict(set)
         for value in found:  # which grows
             for name, one in _parts(value):
                 if name not in left_out and not is_gone(one):
@@ -177,9 +179,9 @@ class Orders:
 class InOrder:
     """The base of a set that is walked in the order in which it was given its members. A pool's machines have these."""
 
-    def __new__(cls, members: Iterable[Any] = ()) -> Any:
+    def __new__(cls: Any, members: Iterable[Any] = ()) -> Any:
         order = dict.fromkeys(members)
-        self = cls.__bases__[1].__new__(cls, order)  # type: ignore[call-overload]
+        self = cls.__bases__[1].__new__(cls, order)
         getattr(self, "update", len)(order)
         self._order = order
         return self
@@ -199,7 +201,7 @@ class InOrder:
         return in_order, (type(self).__bases__[1], list(self))
 
 
-_IN_ORDER = {kind: type(kind.__name__, (InOrder, kind), {}) for kind in (set, frozenset)}
+_IN_ORDER: dict[type, type] = {kind: type(kind.__name__, (InOrder, kind), {}) for kind in (set, frozenset)}
 
 
 def in_order(kind: type, members: list[Any]) -> Any:

@@ -16,7 +16,7 @@ import numpy as np
 from .. import _engine
 from .._errors import BadInput
 from .._fingerprint._code import imports_of, is_analysts, is_analysts_code
-from .._fingerprint._digest import Digest
+from .._fingerprint._digest import Digest, _is_setting
 from .._fingerprint._orders import InOrder, Orders, in_order
 from .._plans._block import Answer, Merged
 from .._plans._grid import Grid
@@ -135,6 +135,13 @@ def frozen(value: Any) -> bytes:
 
 
 class _DigestOfThawed(Digest):
+    def _entries_at_hand(self) -> list[Any]:
+        """`getattr` may be given any name, and the client may have set any of a module's settings."""
+        if "getattr" in self._words:
+            self._words |= {name for owner, holder in self._holders.values() for name, one in holder.items()
+                            if owner in sys.modules and name[:1] != "_" and _is_setting(one, depth=3)}
+        return super()._entries_at_hand()
+
     def _parts(self, value: Any) -> Iterable[Any]:
         return super()._parts(set(value) if issubclass(type(value), InOrder) else value)
 

@@ -10,7 +10,7 @@ import pickle
 import random
 import sys
 from collections.abc import Iterator
-from typing import Any
+from typing import Any, cast
 
 import numpy as np
 
@@ -117,7 +117,7 @@ class SharedObjects:
 
     def __init__(self) -> None:
         self._found = {id(value): (place, value) for place, value in _in_modules()
-                       if _is_generator(value) or _is_plain(type(value))}
+                       if _is_generator(value) or _is_plain(cast(Any, type(value)))}
         self._sent_generators: dict[int, Any] = {}
 
     def recipe(self, value: Any) -> Any:
