@@ -59,6 +59,25 @@ For a series of 500 new files, which xarray took 2.6 s to open, the comparison t
 
 A file's own time cannot show that it is older than the process, since a folder above it may have been renamed. So each name on the way must be old too, by its own time of change or by that of its folder.
 
+## More evidence of an opening
+
+9 January 2027. Every second day of a new file was refused as replaced, and so were upsampled dates. We built two rules.
+
+| rule | outcome |
+| --- | --- |
+| Refuse only labels that came from the files and contradict them, and otherwise read what xarray would | It accepts nearly every sound array. But it failed 12 of our cases with a replaced store: it gave new cells after `resample`, `coarsen`, `reindex`, a shift of the dates and `drop_encoding`. xarray does the same, but promise 89 says that we do not. |
+| **Go on refusing what is not proved, and prove more** | Chosen, since a refusal with a remedy does less harm than a wrong answer. |
+
+Three kinds of evidence are new.
+
+- The translator follows [every rearrangement](translating-dask.md), so positions are known through steps and picks.
+- A slice of a coordinate is a view, whose base still has all the labels that were loaded. If those are the file's, the opening is proved, whatever Dask has done to the cells. That covers lags, leads and `diff`, which we had thought could not be told from a moved forecast. So does a permutation of all the dates.
+- A local NetCDF file that xarray holds open, under the inode that its name has now, is the file that xarray itself would read. It is refused only if labels that came from it contradict it.
+  That gives up one case: the script has changed the dates and let go of the Dataset, and the file was then overwritten in place, or was closed, replaced and opened again by xarray. The call then gives what xarray would.
+
+We hoped that a coordinate's `encoding` would tell whether it was read or computed. `reindex`, `coarsen`, `ffill` and `dt.floor` all keep it.
+What remains is [a store with dates of the script's own](bugs/a-new-store-with-dates-of-the-scripts-own-is-refused.md). Its refusal no longer says that the store was replaced.
+
 ## What it replaced
 
 The watchers of tasks' files, declared paths, chunks, lengths, writable maps and openings are gone. Jobs that write to their own input now name it as scratch, and a file that changes after loading ends the job even if nobody reads it again.

@@ -442,5 +442,7 @@ def test_a_block_of_nothing_but_gaps_is_not_taken_for_empty_bins():
     sst = ocean().sst.fillna(1)
     sst[:43] = np.nan
     check(lambda a: total(a, True), sst, combine="sum", blocks={"time": 43})
+    check(lambda a: total(a, False), sst, combine="sum", blocks={"time": 43})
+    sst[1:] = 1
     with pytest.raises(bw.BadInput, match='combine="nansum"'):
         bw.apply(total, sst, kwargs={"skipna": False}, combine="sum", blocks={"time": 43}, processes=2)

@@ -32,13 +32,15 @@ def test_a_function_keeps_the_labels_and_the_nan_of_all_blocks(how, combine, cou
     xr.testing.assert_allclose(result, yearly(rain()))
 
 
-def test_integers_keep_every_digit_under_labels_that_one_block_lacks():
+@pytest.mark.parametrize("combine", [operator.add, "sum"])
+@pytest.mark.parametrize("value", [np.int64(2**50 + 1), np.timedelta64(21600, "s")])
+def test_integers_and_durations_are_exact_under_labels_that_one_block_lacks(value, combine):
     def yearly(cells):
-        return cells.groupby("time.year").sum()
+        return (cells * value).groupby("time.year").sum()
 
-    counts = xr.full_like(rain(), 2**50 + 1, int)
-    result = bw.apply(yearly, counts, combine=operator.add, blocks={"time": 4}, processes=2)
-    assert result.dtype == int and result.equals(yearly(counts))
+    counts = xr.ones_like(rain(), int)
+    result = bw.apply(yearly, counts, combine=combine, blocks={"time": 4}, processes=2)
+    assert result.dtype.kind == value.dtype.kind and result.equals(yearly(counts))
 
 
 def test_a_pair_of_labels_that_neither_block_has_does_not_spoil_a_later_block():

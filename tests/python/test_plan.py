@@ -263,6 +263,14 @@ def test_a_gather_reads_the_last_merge(run):
     assert run(job).get(above).tolist() == [9]
 
 
+def test_a_merge_of_arrays_in_days_does_not_cut_off_hours(run):
+    job = bw.Job(blocks=4)
+    job.load(lambda: np.array([18], "m8[h]"))
+    job.merge_arrays(1, "m8[D]", lambda hours: hours, np.add)
+    with pytest.raises(bw.JobFailed, match="cannot hold"):
+        run(job)
+
+
 def test_a_gather_keeps_keys_that_count_from_0(run):
     job = bw.Job(cells=12, blocks=2)
     job.load(np.arange(12) % 3)

@@ -37,7 +37,7 @@ def apply(func: Callable[..., Any], *fields: Any, whole: Any = (), depth: int | 
         periodic: the dimensions along which halos wrap around. An evenly spaced coordinate goes on past its ends.
         combine: merges the results of blocks, in order, along the dimensions that they lack. It is "sum", "min", "max"
             or "mean"; or an associative function of two such results. A NaN that meets another block's value is
-            refused, unless it is that of an empty bin. "nansum", "nanmin", "nanmax" and "nanmean" skip it. In a mean,
+            refused. "nansum", "nanmin", "nanmax" and "nanmean" skip it, as the empty bins of a sum need. In a mean,
             a block counts as much as it has cells in which all fields have a value.
         output: a .zarr or .nc path. Without one, the result must fit in the script's memory.
         chunks: exact lengths of the output's chunks along some dimensions, with -1 for all of one.

@@ -25,7 +25,7 @@ def _sum(a: np.ndarray, b: np.ndarray) -> np.ndarray:
     """NaN means absent, as for a class of density that one block does not have."""
     with np.errstate(invalid="ignore"):
         total = np.asarray(a + b)
-    if total.dtype.kind in "fc" and np.isnan(total).any():
+    if total.dtype.kind in "fcm" and np.isnan(total).any():
         if (np.isinf(a) & (a == -b)).any():
             raise BadInput(_BOTH_INFINITIES)
         np.copyto(total, b, where=np.isnan(a))
@@ -107,18 +107,10 @@ class Combination:
 
     def merge_blocks(self, dim: Hashable, earlier: Returned | None, later: Returned | None) -> Returned | None:
         """As `merge`, but raises BadInput if the answer depends on whether a NaN is skipped, and no word says so."""
-        if self._doubts_nan and earlier and later and earlier.variables and later.variables:
-            names = [name for name in earlier.variables if self.is_combined(name)]
-            gaps = [dataclasses.replace(part, variables=part.variables | {
-                name: part.variables[name].isnull() for name in names}) for part in (earlier, later)]
-            if names := [name for name in names if any(part.variables[name].values.any() for part in gaps)]:
-                ours, theirs = self.aligned(gaps)  # a label that one of them lacks is neither true nor false
-                for name in names:
-                    if (ours.variables[name].values.astype("f4") + theirs.variables[name].values == 1).any():
-                        raise self.ambiguous_nan(name)
-        return self.merge(dim, earlier, later)
+        return self.merge(dim, earlier, later, self._doubts_nan)
 
-    def merge(self, dim: Hashable, earlier: Returned | None, later: Returned | None) -> Returned | None:
+    def merge(self, dim: Hashable, earlier: Returned | None, later: Returned | None,
+              doubts_nan: bool = False) -> Returned | None:
         """None stands for a block without cells, and a part without variables for one that is all land."""
         if earlier is None or later is None:
             return earlier or later
@@ -131,18 +123,23 @@ class Combination:
                                f"whole={dim!r}, or `combine` to merge the blocks' results")
         if not names:
             return earlier
-        if callable(self.how):
-            return merged_by_label(self._merged_by_function, earlier, later, self._layout.growing)
-        if self.how == "mean":
-            return _mean(earlier, later)
-        types = {name: np.result_type(earlier.variables[name].dtype, later.variables[name].dtype) for name in names}
-        earlier, later = self.aligned([earlier, later])
+        by_name = functools.partial(self._merged_by_name, doubts_nan)
+        return merged_by_label(self._merged_by_function if callable(self.how) else by_name, earlier, later,
+                               self._layout.growing)
+
+    def _merged_by_name(self, doubts_nan: bool, earlier: Returned, later: Returned) -> Returned:
         variables = dict(earlier.variables)
-        for name in names:
-            cells = np.asarray(_OPERATIONS[self.how](variables[name].values, later.variables[name].values))
-            is_complete = types[name].kind in "biu" and not np.isnan(cells).any()
-            variables[name] = variables[name].copy(data=cells.astype(types[name]) if is_complete else cells)
-        return dataclasses.replace(earlier, variables=variables)
+        for dim in self._layout.growing & variables.keys():
+            if not variables[dim].equals(later.variables[dim]):
+                raise BadInput(f"the blocks' results cannot be aligned by their labels, since those of {dim} repeat")
+        for name in filter(self.is_combined, earlier.variables):
+            ours, theirs = earlier.variables[name], later.variables[name]
+            is_absent = np.asarray(earlier.absent.get(name, False)) | np.asarray(later.absent.get(name, False))
+            if doubts_nan and ((ours.isnull().values != theirs.isnull().values) & ~is_absent).any():
+                raise self.ambiguous_nan(name)
+            if self.how != "mean":
+                variables[name] = ours.copy(data=np.asarray(_OPERATIONS[self.how](ours.values, theirs.values)))
+        return _mean(earlier, later) if self.how == "mean" else dataclasses.replace(earlier, variables=variables)
 
     def _merged_by_function(self, earlier: Returned, later: Returned) -> Returned:
         combine: Callable = self.how

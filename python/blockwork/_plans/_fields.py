@@ -79,7 +79,9 @@ def misdeclared(values: np.ndarray) -> BadInput:
 
 
 def can_hold(dtype: np.dtype, values: np.ndarray) -> bool:
-    """Not if it is for whole numbers, and would change one of `values`. Floats may round."""
+    """Not if it is for whole numbers or times, and would change one of `values`. Floats may round."""
+    if dtype.kind == values.dtype.kind in "mM":
+        return np.array_equal(values.astype(dtype).astype(values.dtype), values, equal_nan=True)
     if dtype.kind not in "biu" or np.can_cast(values.dtype, dtype):
         return True
     with np.errstate(invalid="ignore"):

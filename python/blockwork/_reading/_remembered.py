@@ -94,6 +94,26 @@ def _all_remembered(ours: Any) -> np.ndarray:
     return whole if whole.dtype == values.dtype else values
 
 
+def _decodings(ours: Any, axes: list[_Axis]) -> Iterator[dict[str, np.ndarray]]:
+    """By their paths, the files' coordinates that can be decoded as ours is. Fractions of a day are rounded by the unit
+    that the script asked for, which need not be the one that it got, so there is one for each unit."""
+    for unit in ("ns", "us", "ms", "s") if ours.dtype.kind == "M" else ("",):
+        theirs = {}
+        for axis in axes:
+            with contextlib.suppress(OverflowError, *NOT_RECOGNISED):
+                if (values := _decoded_like(ours, axis.stored, unit)).dtype.kind == ours.dtype.kind:
+                    theirs[axis.path] = values.astype(ours.dtype)
+        yield theirs
+
+
+def _as_opened(axes: list[_Axis], theirs: Mapping[str, np.ndarray]) -> dict[_Axis, np.ndarray]:
+    return {axis: theirs[axis.path][:axis.length] for axis in axes if axis.path in theirs}
+
+
+def _has_same_labels(values: np.ndarray, of_axes: Mapping[_Axis, np.ndarray]) -> bool:
+    return set(_keys(values)) == {key for own in of_axes.values() for key in _keys(own)}
+
+
 def _held_in_order(values: np.ndarray, of_axes: Mapping[_Axis, np.ndarray]) -> set[_Axis]:
     places = {key: place for place, key in enumerate(_keys(values))}
     found = {axis: [places.get(key, -1) for key in _keys(own)] for axis, own in of_axes.items()}
@@ -202,7 +222,7 @@ class _Comparison:
             outcomes = [self._unproved(array, array[name], along, all_axes) for name in names]
             if not outcomes or not all(outcomes):
                 continue
-            if self._is_as_read(array, array[names[0]], along):
+            if self._is_contradicted(array, array[names[0]], along):
                 raise BadInput(f"{outcomes[0][0].path} was replaced after xarray had opened it, as its coordinate "
                                f"{dim!r} shows: {OPEN_AGAIN}. (If it is the script that has changed that coordinate, "
                                f"{_KEEP_IT}.)")
@@ -214,18 +234,24 @@ class _Comparison:
         return ("://" not in axis.path and self._files.is_inspected(axis.leaf) and len(axis.dims) <= 4
                 and hasattr(axis.leaf, "datastore") and is_held_open(axis.leaf))
 
-    def _is_as_read(self, array: Any, ours: Any, axes: list[_Axis]) -> bool:
-        """Whether this array, or another on its opening, seems to have each cell's label as it came from the files."""
-        def is_whole(coordinate: Any) -> bool:
-            return "dtype" in coordinate.encoding and _all_remembered(coordinate).size in (
-                _length_of(axes), axes[0].length)
+    def _is_contradicted(self, array: Any, ours: Any, axes: list[_Axis]) -> bool:
+        """Of an array that is not proved: whether labels that came from its files, and not from the script, differ."""
+        def differs_as_a_whole(labels: Any) -> bool:
+            remembered = _all_remembered(labels)
+            return "dtype" in labels.encoding and remembered.size in (_length_of(axes), axes[0].length) and (
+                all(_has_other_epoch(labels, axis.stored) for axis in axes)
+                or not any(_has_same_labels(remembered, _as_opened(axes, one)) for one in _decodings(labels, axes)))
 
         leaves, dim = {id(axis.leaf) for axis in axes}, axes[0].dim
-        view, _ = self._files.selections_in(array)
-        repeats = isinstance(view, Picked) and any(len(np.unique(along)) < len(along) for along in view.positions)
-        return is_whole(ours) or ("dtype" in ours.encoding and view is not None and not repeats) or any(
-            is_whole(other[dim]) and leaves <= set(map(id, _leaves(other.variable._data)))
+        return differs_as_a_whole(ours) or ("dtype" in ours.encoding and self._only_selects(array)) or any(
+            leaves <= set(map(id, _leaves(other.variable._data))) and differs_as_a_whole(other[dim])
             for other in self._others_on(dim))
+
+    def _only_selects(self, array: Any) -> bool:
+        """As opposed to repeating cells, or to joining parts of one file as `roll` does, which may leave the labels."""
+        view, graph = self._files.selections_in(array)[0], getattr(array.variable._data, "dask", None)
+        repeats = isinstance(view, Picked) and any(len(np.unique(along)) < len(along) for along in view.positions)
+        return bool(view) and not repeats and not (graph and any(len(users) > 1 for users in graph.dependents.values()))
 
     def _unproved(self, array: Any, ours: Any, axes: list[_Axis], all_axes: list[_Axis]) -> list[_Axis]:
         """Those that neither this array nor another on the same opening shows to be as they were opened."""
@@ -308,23 +334,17 @@ class _Comparison:
     def _doubted(self, array: Any, ours: Any, axes: list[_Axis], is_strict: bool) -> list[_Axis]:
         """Those that the coordinate `ours` of an array does not show to be as they were opened."""
         other_epoch = [] if any(not _has_other_epoch(ours, axis.stored) for axis in axes) else axes
-        # Fractions of a day are rounded by the unit that the script asked for, which need not be the one that it got.
-        for unit in ("ns", "us", "ms", "s") if ours.dtype.kind == "M" else ("",):
-            theirs = {}
-            for axis in axes:
-                with contextlib.suppress(OverflowError, *NOT_RECOGNISED):
-                    if (values := _decoded_like(ours, axis.stored, unit)).dtype.kind == ours.dtype.kind:
-                        theirs[axis.path] = values.astype(ours.dtype)
+        for theirs in _decodings(ours, axes):
             if not (axes := self._differing(array, ours, axes, theirs, is_strict)):
                 break
         return other_epoch or axes
 
     def _differing(self, array: Any, ours: Any, axes: list[_Axis], theirs: Mapping[str, np.ndarray],
                    is_strict: bool) -> list[_Axis]:
-        as_opened = {axis: theirs[axis.path][:axis.length] for axis in axes if axis.path in theirs}
-        are_dates, remembered = _holds_dates(ours), _all_remembered(ours)
-        if remembered.size > ours.size and _held_in_order(remembered, as_opened) == set(axes) and (
-                set(_keys(remembered)) == set(_keys(np.concatenate(list(as_opened.values()))))):
+        as_opened, are_dates, remembered = _as_opened(axes, theirs), _holds_dates(ours), _all_remembered(ours)
+        if len(as_opened) == len(axes) and _has_same_labels(remembered, as_opened) and (
+                remembered.size == _length_of(axes) if are_dates and remembered.size == ours.size else
+                remembered.size > ours.size and _held_in_order(remembered, as_opened) == set(axes)):
             return []
         axes = [axis for axis in axes if (
             not _is_equal(ours.values, as_opened[axis], are_dates) if axis in as_opened else is_strict or are_dates)]
