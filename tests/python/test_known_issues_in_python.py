@@ -3,7 +3,6 @@
 Once a bug is fixed, its test loses the mark and moves to the file of its subject.
 """
 
-import contextlib
 import gc
 import operator
 import subprocess
@@ -19,6 +18,7 @@ import pandas as pd
 import pytest
 import xarray as xr
 import zarr
+from refusals import must_not_raise
 from harness import BLOCKWORK, TIMEOUT_SECONDS, blockwork, words
 from pools import start_pool
 from test_census_append import Record
@@ -35,16 +35,6 @@ pytestmark = pytest.mark.filterwarnings("ignore::UserWarning", "ignore::FutureWa
 @pytest.fixture(autouse=True)
 def in_a_folder_of_its_own(tmp_path, monkeypatch):
     monkeypatch.chdir(tmp_path)
-
-
-@contextlib.contextmanager
-def must_not_raise(message):
-    """A known issue is a failed assertion, so any error but this one still fails the test."""
-    try:
-        yield
-    except Exception as error:
-        assert message not in str(error)
-        raise
 
 
 def census(source, **options):
@@ -103,34 +93,6 @@ def test_a_zarr_filter_with_big_endian_numbers():
     array[:] = np.arange(9)
     with must_not_raise("unknown codec"):
         np.testing.assert_array_equal(bw.open("a.zarr", "a"), np.arange(9))
-
-
-@known_issue("groupby-bins-fails-on-a-block-of-land")
-def test_bins_are_summed_although_a_block_is_all_land():
-    def total(a):
-        return a.groupby_bins(a, [0, 4, 10]).sum()
-
-    field = xr.DataArray(np.r_[1:8., np.nan], dims="x", name="a")
-    with must_not_raise("None of the data falls within bins"):
-        xr.testing.assert_equal(bw.apply(total, field, combine="sum", blocks={"x": 8}, processes=1), total(field))
-
-
-@known_issue("a-new-file-is-refused-as-replaced")
-def test_a_new_file_whose_times_are_assigned_again():
-    record().to_netcdf("sst.nc")
-    sst = xr.open_dataset("sst.nc").sst.assign_coords(time=record().time.values)
-    gc.collect()  # so that the opened Dataset has certainly gone
-    with must_not_raise("was replaced"):
-        xr.testing.assert_allclose(bw.reduce(sst, "mean", "lat", processes=1), record().mean("lat"))
-
-
-@known_issue("a-new-file-is-refused-as-replaced")
-def test_a_new_file_that_is_only_upsampled():
-    record().to_netcdf("sst.nc")
-    sst = xr.open_dataset("sst.nc", chunks={}).sst.resample(time="1min").ffill()
-    gc.collect()  # so that the opened Dataset has certainly gone
-    with must_not_raise("was replaced"):
-        xr.testing.assert_equal(bw.compute(sst, processes=1), record().resample(time="1min").ffill())
 
 
 @known_issue("a-sliding-job-is-refused-for-a-variable-that-it-does-not-read")
