@@ -94,7 +94,7 @@ def test_in_a_bucket(s3, output):
     assert np.array_equal(bw.open(f"s3://bucket/{output}")["sst"][:], record())
 
 
-@pytest.mark.parametrize("dtype, encoding", [("f8", {}), ("u8", {}), ("i4", {"_FillValue": -2**63})])
+@pytest.mark.parametrize("dtype, encoding", [("f8", {}), ("u8", {}), ("f4", {"_FillValue": -2**63})])
 def test_a_part_of_another_type_does_not_round_large_integers(tmp_path, dtype, encoding):
     def append(part, name):
         return bw.compute(part, tmp_path / name, append_dim="time", encoding=encoding, processes=1)
@@ -107,6 +107,13 @@ def test_a_part_of_another_type_does_not_round_large_integers(tmp_path, dtype, e
     assert xr.load_dataset(tmp_path / "large.nc", mask_and_scale=False).id.values.tolist() == ids.values.tolist()
     append(ids[1:2], "small.nc")
     assert append(ids[2:].astype(dtype), "small.nc").values.tolist() == [2, 3]
+
+
+def test_nor_does_one_of_narrower_integers_beside_a_fill_value():
+    ids = xr.DataArray([2**60 + 1, 2], {"time": range(2)}, name="sst")
+    for part in ids[:1], ids[1:].astype("i4"):
+        append(part, encoding={"_FillValue": -2**63})
+    assert stored(mask_and_scale=False).values.tolist() == ids.values.tolist()
 
 
 def test_an_append_returns_the_same_record_in_a_resume(jobs, script):

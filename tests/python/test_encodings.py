@@ -1,0 +1,205 @@
+"""A written field reads back as what was computed, or is refused; and an append changes nothing that was saved."""
+
+import os
+
+import blockwork as bw
+import cftime
+import netCDF4
+import numpy as np
+import pandas as pd
+import pytest
+import xarray as xr
+from random_datasets import check_file
+
+QUICK = dict(processes=1)
+DAYS = pd.date_range("2018-01-18", periods=4)
+
+
+@pytest.fixture(autouse=True)
+def in_a_folder_of_its_own(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+
+
+@pytest.fixture(params=["out.nc", "out.zarr"])
+def path(request):
+    return request.param
+
+
+def series(values, times=DAYS, **attrs):
+    return xr.Dataset({"a": ("time", values, attrs)}, {"time": times[:len(values)]})
+
+
+def append(part, path="out.nc", **arguments):
+    return bw.compute(part, path, append_dim="time", **QUICK, **arguments)
+
+
+def stored(path="out.nc"):
+    return xr.load_dataset(path, decode_cf=False)
+
+
+def test_a_range_of_the_input_hides_no_result(path):
+    anomaly = series([-1.5, 2.], valid_min=0., valid_range=np.int16([0, 50]))
+    for write in (lambda: bw.compute(anomaly, path, **QUICK),
+                  lambda: bw.compute(anomaly.a, path, encoding=dict(dtype="i2", scale_factor=2**-10), **QUICK),
+                  lambda: bw.apply(lambda block: block, anomaly, blocks={"time": 2}, output=path, **QUICK)):
+        write()
+        check_file(path, {"a": [-1.5, 2], "time": DAYS[:2]})
+
+
+def test_stored_numbers_keep_their_range_if_it_is_true():
+    packed = series(np.int16([-9, 50]), _FillValue=np.int16(-9), scale_factor=0.5, valid_range=np.int16([0, 50]))
+    bw.compute(packed, "out.nc", **QUICK)
+    with pytest.raises(bw.BadInput, match="valid_range of"):
+        bw.compute(packed.copy(data={"a": np.int16([1, 51])}), "out.nc", **QUICK)
+    assert stored().a.valid_range.tolist() == [0, 50] and stored().a.values.tolist() == [-9, 50]
+
+
+def test_write_field_refuses_a_range_that_its_cells_contradict():
+    job = bw.Job({"x": 4}, blocks=2)
+    job.load(lambda block: -np.ones(block.shape))
+    job.write_field("out.nc", a=(lambda tile: tile, {"valid_min": 0.}))
+    with pytest.raises(bw.BadInput, match="valid_min of 0"):
+        job.run(**QUICK)
+
+
+@pytest.mark.parametrize("fill, output, how", [
+    (0, "out.nc", dict(whole="time")), (1e20, "out.nc", dict(whole="time")),
+    (np.nan, "out.zarr", dict(blocks={"time": 2}, combine="sum"))])
+def test_a_count_does_not_inherit_the_fill_value_of_its_input(fill, output, how):
+    field = xr.DataArray([[1., 5], [2, 6]], dims=("time", "x"), name="a")
+    field.to_netcdf("in.nc", encoding={"a": {"_FillValue": fill}})
+    bw.apply(lambda block: (block > 3).sum("time"), bw.open("in.nc", "a"), output=output, **how, **QUICK)
+    check_file(output, {"a": [0, 2]})
+
+
+def test_no_value_becomes_the_default_fill_of_netcdf():
+    bw.compute(series([127.5, 1.]).a, "out.nc", encoding=dict(dtype="u1", scale_factor=0.5), **QUICK)
+    for write in bw.compute, lambda field, output, **options: bw.map_overlap(np.copy, field, depth=0, output=output):
+        with pytest.raises(bw.BadInput, match="65535, which in NetCDF marks"):
+            write(series(np.uint16([65535, 1])).a, "out.nc", **QUICK)
+    check_file("out.nc", {"a": [127.5, 1], "time": DAYS[:2]})
+
+
+@pytest.mark.parametrize("encoding", [
+    dict(units="seconds since 1950-01-01", dtype="i4"), dict(units="seconds since 1950-01-01 00:00:01", dtype="f4"),
+    dict(units="days since 2018-01-18", _FillValue=1), dict(dtype="i2", scale_factor=7), dict(units="weeks")])
+def test_dates_that_their_encoding_would_change_are_refused(encoding):
+    with pytest.raises(bw.BadInput, match="time"):
+        bw.compute(series([1., 2, 3, 4]), "out.nc", encoding={"time": encoding}, **QUICK)
+    assert not os.listdir()
+
+
+@pytest.mark.parametrize("calendar, decode_coords", [("standard", True), ("noleap", "all")])
+def test_files_with_bounds_are_appended_and_those_get_the_units_of_their_times(path, calendar, decode_coords):
+    edges = xr.date_range("2001", periods=5, calendar=calendar)
+    meant = {"a": [1., 2, 3, 4], "time": edges[:-1] + pd.Timedelta("12h"), "step": [7, 8, 9, 10],
+             "edges": np.stack([edges[:-1], edges[1:]], 1)}
+    whole = series(meant["a"], meant["time"]).assign(edges=(("time", "ends"), meant["edges"]))
+    whole.time.attrs["bounds"], whole.coords["step"] = "edges", ("time", meant["step"])
+    for first in 0, 2:
+        whole.isel(time=[first, first + 1]).to_netcdf(f"{first}.nc")
+        append(xr.open_dataset(f"{first}.nc", chunks={}, decode_coords=decode_coords), path)
+    check_file(path, meant)
+
+
+def test_missing_text_is_empty_and_other_mixtures_are_refused(path):
+    bw.compute(series([1., 2]).assign(ship=("time", np.array(["nan", np.nan], object))), path, **QUICK)
+    check_file(path, {"a": [1., 2], "time": DAYS[:2], "ship": ["nan", ""]})
+    for odd in ["a", 1], ["a\0b", "c"], [2**60 + 1, None], [cftime.DatetimeNoLeap(2001, 1, 1), None]:
+        with pytest.raises(bw.BadInput, match="ship"):
+            bw.compute(series([1., 2]).assign(ship=("time", np.array(odd, object))), path, **QUICK)
+
+
+@pytest.mark.parametrize("labels", [DAYS.tz_localize("Asia/Tokyo"), DAYS.to_period(), pd.interval_range(0, 4)])
+def test_the_result_of_map_overlap_has_the_fields_own_labels(labels):
+    result = bw.map_overlap(np.copy, series([1., 2, 3, 4], labels).a, depth=0, output="out.nc", **QUICK)
+    assert result.indexes["time"].equals(labels)
+    assert bw.reduce(result[1:], "sum", **QUICK) == 9
+
+
+def test_times_with_a_zone_are_appended():
+    whole = series([1., 2, 3, 4], DAYS.tz_localize("Asia/Tokyo"))
+    append(whole.isel(time=[0, 1]))
+    with pytest.raises(bw.BadInput, match="time_zone Asia/Tokyo"):
+        append(series([3., 4], DAYS[2:]))
+    xr.testing.assert_identical(append(whole.isel(time=[2, 3])).compute(), whole)
+
+
+def test_a_record_keeps_the_encoding_of_its_dates():
+    append(series([1.]), encoding={"time": dict(units="hours since 2018-01-01", dtype="f8")})
+    for other in dict(units="days since 1900-01-01"), dict(dtype="f4"), dict(calendar="noleap"):
+        with pytest.raises(bw.BadInput, match="its time has"):
+            append(series([2.], DAYS[1:]), encoding={"time": other})
+    append(series([2.], DAYS[1:]))
+    assert (stored().time.values.tolist(), stored().time.units) == ([408, 432], "hours since 2018-01-01")
+
+
+@pytest.mark.parametrize("key", ["flag_meanings", "standard_name", "positive", "cell_methods"])
+def test_a_conflict_of_meaning_is_refused_by_name(key):
+    append(series([0], **{key: "one"}))
+    with pytest.raises(bw.BadInput, match=f"has the {key} one, and the new one other"):
+        append(series([0], DAYS[1:], **{key: "other"}))
+
+
+def test_the_records_attributes_stay_but_for_a_range_that_the_new_part_lacks():
+    append(series([-2.], _FillValue=-99., valid_min=-2., valid_max=0., comment="first").assign_attrs(title="first"))
+    append(series([1.], DAYS[1:], _FillValue=-99., valid_min=-2., valid_max=1., comment="new").assign_attrs(title=""))
+    with netCDF4.Dataset("out.nc") as file:
+        assert file["a"][:].tolist() == [-2, 1] and file.title == "first"
+        assert vars(file["a"]) == dict(_FillValue=-99, valid_min=-2, comment="first")
+
+
+@pytest.mark.parametrize("old, new", [(np.uint64([7]), [2**60 + 1]), ([0.5], [2**60 + 1]), ([2**60 + 1], [0.5]),
+                                      (np.float32([0.5]), np.int32([2**24 + 1])), (np.uint64([7]), [-1])])
+def test_no_integer_is_rounded_by_an_append(old, new):
+    append(series(old))
+    with pytest.raises(bw.BadInput):
+        append(series(new, DAYS[1:]))
+    assert stored().a.values.tolist() == list(old)
+
+
+@pytest.mark.parametrize("old, new", [(np.int8([-7]), np.uint16([600])), ([7], [0.5]), ([True], [2]), ([0.5], [1j]),
+                                      (np.array([5], "M8[s]"), np.array([1], "M8[ns]"))])
+def test_a_record_is_widened_exactly(old, new):
+    for part in 2 * (series(old), series(new, DAYS[1:])):
+        append(part, "out.zarr")
+    np.testing.assert_array_equal(xr.load_dataset("out.zarr").a, np.concatenate([old, new]))
+
+
+@pytest.mark.parametrize("more, encoding", [
+    ({}, dict(a=dict(dtype="f4", _FillValue=1e20))), ({}, dict(a=dict(dtype="f4", add_offset=273.15))),
+    (dict(depth=("x", [10.1])), dict(depth=dict(dtype="f4"))), (dict(kind=("time", pd.Categorical(["a", "b"]))), {}),
+    (dict(casts=("time", pd.array([1, None], "Int64"))), {}), (dict(bins=pd.interval_range(0, 2)), {}),
+    (xr.Coordinates.from_pandas_multiindex(pd.MultiIndex.from_arrays([[1], ["a"]], names=["y", "x"]), "cell"), {}),
+    (dict(code=("time", np.array([b"a", b"bcd"], object))), {}), ({}, dict(time=dict(calendar="noleap")))])
+def test_what_the_first_call_took_the_next_takes(more, encoding):
+    whole = series([1 / 7, 2 / 7]).assign(more)
+    for day in 0, 1, 1:
+        append(whole.isel(time=[day]), "out.zarr", encoding=encoding)
+    np.testing.assert_allclose(xr.load_dataset("out.zarr").a, whole.a, atol=1e-4)
+
+
+def test_a_date_before_the_end_of_the_record_is_refused():
+    append(series([1., 3], DAYS[::2]))
+    with pytest.raises(bw.BadInput, match="2018-01-19 00:00:00 lies before its last one"):
+        append(series([2.], DAYS[1:]))
+
+
+def test_a_record_of_nothing_but_text_is_not_replaced_if_another_job_has_extended_it(monkeypatch, path):
+    def after_the_other(*arguments):
+        monkeypatch.setattr(bw.Job, "name_steps", name_steps)
+        append(series(["b"], DAYS[1:]), path)
+        return name_steps(*arguments)
+
+    append(series(["a"]), path)
+    name_steps = bw.Job.name_steps
+    monkeypatch.setattr(bw.Job, "name_steps", after_the_other)
+    with pytest.raises(bw.JobFailed, match="another job or program has changed it"):
+        append(series(["c"], DAYS[2:]), path)
+    assert append(series(["c"], DAYS[2:]), path).a.values.tolist() == ["a", "b", "c"]
+
+
+def test_a_coordinate_may_have_other_chunks_than_its_field():
+    field = xr.DataArray(np.eye(4), dims=("y", "x"), name="a").chunk(2)
+    field.coords["lat"] = field.variable.chunk(3)
+    xr.testing.assert_equal(bw.compute(field, "out.nc", {"y": 1}, **QUICK), field)
