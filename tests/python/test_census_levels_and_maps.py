@@ -42,11 +42,11 @@ def test_a_map_may_be_in_several_files(census):  # noqa: F811
 
 
 @pytest.mark.parametrize("reverse, options", [
-    (lambda wet: wet[:, ::-1].rename(lat="y", lon="x"), dict(x="lon", y="lat")),
+    (lambda wet: wet[:, ::-1].rename(y="lat", x="lon"), dict(x="x", y="y")),
     (lambda wet: wet[::-1].rename(depth="lev"), {}),
     (lambda wet: wet[:, ::-1].drop_attrs(), {})], ids=["named cells", "levels", "no units"])
 def test_a_mask_that_runs_the_other_way_is_refused(census, reverse, options):  # noqa: F811
-    data = sea().expand_dims(depth=[5.0, 50, 500])
+    data = sea().rename(lat="y", lon="x").expand_dims(depth=[5.0, 50, 500])
     data.depth.attrs["units"] = "m"
     with pytest.raises(bw.BadInput, match="the other way"):
         census(data, reverse(xr.ones_like(data.u).rename("wet")), mask="wet", **options)
