@@ -91,6 +91,11 @@ void bind_description(nb::module_& module) {
       .def("written_units", &bw::written_units)
       .def("direction", &bw::direction_of)
       .def("role", &bw::role_of)
+      .def("angle",
+           [](const bw::VariableInfo& self) {
+             const std::optional<bw::Angle> angle = bw::angle_of(self);
+             return !angle ? "" : angle == bw::Angle::longitude ? "longitude" : "latitude";
+           })
       .def("surplus_axes",
            [](const Header& self, const std::vector<Header>& others) {
              return bw::surplus_axes(self, others);

@@ -50,6 +50,11 @@ def vortex(p, centre, radius, pole=(0, 0, 1)):
     return *((flow * way).sum(-1) for way in east_and_north(p, pole)), height
 
 
+def okubo_weiss(model):
+    (ux, uy), (vx, vy) = (model.curvilinear.gradient(one, (-1, -1)) for one in model.velocities(ghost=1))
+    return ((ux - vy) ** 2 + (vx + uy) ** 2 - (vx - uy) ** 2)[..., 1:-1, 1:-1]
+
+
 def rotated_sea(is_eastward=False, turn=0):
     """Its origin is at 20 W, 50 N. Its cyclone, at 10 W, 45 N, lies south of its own equator."""
     rlon, rlat, pole = np.arange(20, 120) / 10, np.arange(-90, 10) / 10, point(160, 40)
@@ -125,8 +130,7 @@ def test_a_model_grid_goes_on_across_the_fold(fold):
     grid.vortices, grid.drift = [(129.7, grid.rows - 1.2, 40e3, 0.5)], (0, 0)
     files = grid_fields.write("ocean", grid, "mom6", grid_fields.vortices)
     model = bw.ModelGrid(files, land_is_marked=True)
-    (ux, uy), (vx, vy) = (model.curvilinear.gradient(one, (-1, -1)) for one in model.velocities(ghost=1))
-    w = ((ux - vy) ** 2 + (vx + uy) ** 2 - (vx - uy) ** 2)[0, 0, 1:-1, 1:-1]
+    w = okubo_weiss(model)[0, 0]
     eddy = census(files, smooth=0).iloc[0]
     assert np.nanmin(w) == pytest.approx(eddy.min_w, rel=1e-5, abs=0)
     assert np.nansum(model.curvilinear.areas()[w < -2e-11]) == pytest.approx(eddy.area, rel=1e-5)
@@ -146,3 +150,20 @@ def test_eddies_on_the_equator_have_one_polarity_for_any_blocks():
 def test_the_rows_around_a_pole_are_no_fold(last):
     lon, lat = np.meshgrid(np.arange(0.0, 360, 2), np.arange(last - 40.0, last + 1, 2))
     assert len(census(on_maps(lon, lat, point(90, 60)))) == 1
+
+
+@pytest.mark.parametrize("fold", grid_fields.FOLDS)
+def test_a_region_on_the_fold_has_the_cells_of_the_censuss_eddy(fold):
+    grid = grid_fields.Tripolar(**grid_fields.FOLDS[fold])
+    grid.vortices, grid.drift = [(129.7, grid.rows - 1.2, 40e3, 0.5)], (0, 0)
+    (path,) = grid_fields.write("ocean", grid, "eastward", grid_fields.vortices)
+    model = bw.ModelGrid(path, land_is_marked=True)
+    like = xr.load_dataset(path).isel(x=model.curvilinear.columns)
+    like = like.set_coords([name for name in like.data_vars if like[name].ndim == 2])
+    like = next(one for one in like.data_vars.values() if one.ndim == 4)
+    w = like.copy(data=np.nan_to_num(okubo_weiss(model))).drop_encoding().drop_attrs(deep=False)
+    w.to_netcdf("w.nc")
+    eddies = census(path, smooth=0)
+    for field, bounds in (w < -2e-11, {}), (xr.open_dataarray("w.nc"), {"below": -2e-11}):
+        regions = bw.label(field, **bounds, periodic="x", track=w.dims[0], blocks={"x": 3, "y": 2}, processes=1)
+        assert regions[["cells", "track"]].values.tolist() == eddies[["cells", "track"]].values.tolist()

@@ -11,6 +11,7 @@ from .._reading._input import grid_like, periodic_names
 from .._plans._label_step import LabelStep, checked_measure
 from ._library import LibraryCall
 from ._matching import Fields
+from ._north_fold import across_fold
 
 if TYPE_CHECKING:
     import pandas
@@ -53,6 +54,7 @@ def label(field: "xarray.DataArray", above: float | None = None, below: float | 
             except that a field of booleans with neither selects its true cells.
         periodic: the dimensions across whose ends regions connect. They never connect across a hole in the
             coordinate of x or y, and a box that crosses the seam of the longitudes needs no `periodic`.
+            If the last is one, they also connect across a north fold that the field's 2-D coordinates show.
         connectivity: cells connect if they differ by one along at most this many dimensions, as in
             SciPy's `generate_binary_structure`.
         min_cells: smaller regions are dropped, and their cells get no label.
@@ -84,6 +86,7 @@ def label(field: "xarray.DataArray", above: float | None = None, below: float | 
         0   0      1  29.0
         1   2      3  31.0
     """
+    field, fold = across_fold(field, periodic_names(periodic), connectivity, above is not None or below is not None)
     keys = {name: f"measure[{name!r}]" for name in checked_measure(measure)}
     fields = Fields({"field": field} | {key: checked_measure(measure)[name] for name, key in keys.items()},
                     named=[track, *periodic_names(periodic)])
@@ -108,7 +111,8 @@ def label(field: "xarray.DataArray", above: float | None = None, below: float | 
         step = LabelStep(call.job, fields["field"], call.sources["field"],
                          {name: call.sources[key] for name, key in keys.items()}, above=above, below=below,
                          connectivity=connectivity, min_cells=min_cells, track_axis=track_axis,
-                         keep_labels=labels is not None, dated=[*fields.values(), field], adjacency=fields.adjacency)
+                         keep_labels=labels is not None, dated=[*fields.values(), field], adjacency=fields.adjacency,
+                         fold=fold)
         if labels is not None:
             step.use_labels(labels)
         regions = step.gather_regions()

@@ -77,7 +77,7 @@ class LabelStep:
     def __init__(self, job: Any, cells: Any, source: Any, measured: Mapping[str, Any], *, above: Any,
                  below: Any, connectivity: int, min_cells: int, track_axis: int | None, keep_labels: bool,
                  type_found: Callable[[], np.dtype] | None = None, dated: Sequence[Any] = (),
-                 adjacency: Adjacency) -> None:
+                 adjacency: Adjacency, fold: Any = None) -> None:
         if above is None and below is None:
             if not hasattr(cells, "dtype"):
                 raise BadInput("an array in the state needs `above` or `below`: for a mask, give above=0")
@@ -104,7 +104,7 @@ class LabelStep:
             breaks[track_axis] = gaps_along(dated, dims[track_axis], job.grid._dimensions._cells[track_axis])
         job._identity.append(repr(self._names))  # in the order of the measures
         self._step = _engine.LabelStep(job._plan, source, lambda: bounds_for(type_found() if dtype is None else dtype),
-                                       list(measured.values()), *settings[2:], breaks)
+                                       list(measured.values()), *settings[2:], breaks, fold)
 
     def use_labels(self, output: Any, receive: Callable | None = None) -> None:
         """Writes the labels to the engine's field `output`, or calls `receive(state, labels)`, or both."""
