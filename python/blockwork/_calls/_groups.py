@@ -100,6 +100,19 @@ def with_resamplers(by: Any) -> Any:
     return {name: TimeResampler(one) if isinstance(one, str) else one for name, one in by.items()}
 
 
+def names_of_groups(by: Any) -> list[str]:
+    """Those of the variables that it groups by."""
+    given = by if isinstance(by, (Mapping, list, tuple)) else [by]
+    return [name for one in given if isinstance(name := getattr(one, "name", one), str)]
+
+
+def names_of_labels(by: Any) -> list[str]:
+    """Of those, the ones that give way to the result's labels. Bins get a name of their own."""
+    from xarray.groupers import BinGrouper
+
+    return [name for name in names_of_groups(by) if not (isinstance(by, Mapping) and isinstance(by[name], BinGrouper))]
+
+
 def _with_labels(cells: "xarray.Dataset", by: Any) -> tuple["xarray.Dataset", Any]:
     """Finds the labels of groups that are left to the workers."""
     import xarray

@@ -5,7 +5,7 @@ from collections.abc import Hashable
 from typing import TYPE_CHECKING, Any
 
 from .._errors import BadInput
-from ._groups import with_resamplers
+from ._groups import names_of_groups, with_resamplers
 from ._request import Request
 
 if TYPE_CHECKING:
@@ -28,7 +28,8 @@ def reduce_in_script(dataset: "xarray.Dataset", name: Hashable, request: Request
     try:
         if variable.nbytes > _MAX_SCRIPT_BYTES:
             raise ValueError("it is too large for the script, which would have to reduce it")
-        alone = dataset[[name]].groupby(with_resamplers(by)) if is_grouped else xarray.Dataset(
+        names = [one for one in dataset.data_vars if one == name or one in names_of_groups(by)]
+        alone = dataset[names].groupby(with_resamplers(by)) if is_grouped else xarray.Dataset(
             {name: variable}, {"_none": [0]})
         with xarray.set_options(use_flox=False):  # so that no digit depends on whether it is installed
             results = [alone if how == "quantile" else getattr(alone, how)(dims or "_none", keep_attrs=True)

@@ -17,7 +17,7 @@ from .._reading import _input
 from .._writing._attribute_rules import without_storage
 from ._dataset_call import DatasetCall, as_dask, check_fits_in_script
 from ._folding import FoldedInputs, Folding
-from ._groups import Groups
+from ._groups import Groups, names_of_groups, names_of_labels
 from ._library import load_xarray
 from ._long_records import sliding_grid
 from ._matching import MAX_DIMS, Fields, without_epoch
@@ -35,9 +35,10 @@ class ReduceCall:
         self._settings = dict(how=how, dim=dim, by=by) | {
             name: one for name, one in dict(weights=weights, q=q).items() if one is not None}
         self._dataset: Any = None
-        named = {"field": field}
+        named, grouping = {"field": field}, {}
         if hasattr(type(field), "data_vars"):
-            self._dataset = field.set_coords([name for name in field.data_vars if name in _names_of_groups(by)])
+            self._dataset = field.set_coords([name for name in field.data_vars if name in names_of_labels(by)])
+            grouping = {name: field[name] for name in names_of_groups(by) if name in self._dataset.data_vars}
             named = {f"the variable {name}": one for name, one in self._dataset.items() if one.dtype.kind in "biufc"}
         if not named:
             raise BadInput("the Dataset has no variable of real numbers")
@@ -47,8 +48,9 @@ class ReduceCall:
                                        has_any_rank=True)
         self._request = request = Request(
             how, dim, by, fields.get("weights"), q, dict(getattr(self._dataset, "sizes", {})) | fields.sizes,
-            fields.coords | dict(getattr(self._dataset, "coords", {})),
+            fields.coords | dict(getattr(self._dataset, "coords", {})) | grouping,
             max((fields[name] for name in named), key=lambda one: one.ndim))
+        request.coords = {name: one for name, one in request.coords.items() if name not in grouping}
         taken = set(fields.sizes) - set(request.reduced) | set(request.coords)
         self._variables = {
             "result" if self._dataset is None and (one.name is None or one.name in taken) else str(one.name): one
@@ -181,8 +183,3 @@ class ReduceCall:
             return result.get(answer).rename(*self._variables) if self._dataset is None else result.get(answer)
 
         return as_dask(call.run_and_write(to_write, output).get(answer))
-
-
-def _names_of_groups(by: Any) -> list[str]:
-    given = by if isinstance(by, (Mapping, list, tuple)) else [by]
-    return [name for one in given if isinstance(name := getattr(one, "name", one), str)]

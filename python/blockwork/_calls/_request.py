@@ -82,7 +82,7 @@ class Request:
             raise BadInput(f"{groups.count} groups are too many: there must be fewer than 2**31")
         if set(groups.sizes) & set(self.reduced):
             return True
-        if groups.are_read_by_blocks or (groups.codes < 0).any():
+        if groups.are_read_by_blocks or (groups.codes.max(groups.layers) < 0).any():
             raise BadInput(f"`dim` does not name {next(iter(groups.sizes))}, so `by` would only drop the cells that "
                            "are in no group: select the others first, and leave out `by`")
         return False

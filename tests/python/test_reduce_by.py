@@ -1,0 +1,36 @@
+"""`by` takes what xarray's `groupby` takes."""
+
+import numpy as np
+import pytest
+import xarray as xr
+from changing_input import in_a_folder_of_its_own  # noqa: F401
+from xarray.groupers import BinGrouper, SeasonGrouper
+
+import blockwork as bw
+
+
+def ocean():
+    random = np.random.default_rng(0)
+    return xr.Dataset({"sst": (("lat", "time", "lon"), random.random((4, 30, 5))),
+                       "basin": (("lat", "lon"), np.arange(20).reshape(4, 5) % 3)},
+                      {"time": xr.date_range("2001", periods=30, freq="MS")})
+
+
+def check(data, by, output, how="mean"):
+    with xr.set_options(use_flox=False):
+        expected = getattr(data.groupby(by(data)), how)()
+    result = bw.reduce(data, how, by=by(data), output=output, blocks={"time": 4, "lat": 2}, processes=2)
+    xr.testing.assert_allclose(result, expected)
+
+
+@pytest.mark.parametrize("output", [None, "out.nc"])
+@pytest.mark.parametrize("by", [lambda data: data.basin, lambda data: data.basin // 2,
+                                lambda data: {"basin": BinGrouper([-1, 0, 5])}])
+def test_a_dataset_is_grouped_by_its_own_variable(by, output):
+    check(ocean(), by, output)
+
+
+@pytest.mark.parametrize("how, output", [("mean", None), ("count", None), ("median", "out.nc")])
+def test_seasons_may_share_a_month(how, output):
+    for data in ocean(), ocean().sst:
+        check(data, lambda data: {"time": SeasonGrouper(["DJFM", "MAMJ", "JJAS", "SOND"])}, output, how)
