@@ -8,6 +8,6 @@ Group: progress. Kind: lesser fault. Rank: 3. State: fixed.
 
 **Cause.** The launcher polls the record, and chose its words by the commit that it saw there. If the job had committed again since it went back, that was the new commit. A busy host makes that likely.
 
-**Fix.** In a1eff72e. The record has the round from which its lineage began, and the words go by that. It was the first commit after the failed run. The test is unchanged.
+**Fix.** In a1eff72e. The record has the round from which its lineage began, and the words go by that. That commit follows the failed run, and explains it, but without the log we cannot prove that this assertion was the one. The test is unchanged.
 
 **Test.** `Status.AJobThatWentBackToItsInputSaysSoAlthoughItHasCommittedSince`

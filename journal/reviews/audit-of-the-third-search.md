@@ -77,7 +77,7 @@ One job of the series, `cells-001`, showed no new round or commit for 47.8 s. Th
 In that time it met seven faults: two partitions, two killed machines, a stopped worker, a hung machine, and the death of everything. It was never free of them for more than 6.5 s,
 and it rolled back to its commit of round 490 eight times. Its callbacks ran in all but seven of those seconds. It got further 5.7 s after the last rollback, and ended with the right answer.
 
-The stall is the system's, and the checker measured it rightly. It is the limit that [caveat T](../../docs/promise-list.md#caveats-that-contradict-the-requirements-or-weaken-a-promise) names:
+The stall is the system's, and the checker measured it rightly. It is the limit that [caveat T](../exceptions.md#caveats-that-contradict-the-requirements-or-weaken-a-promise) names:
 **a job can stall for tens of seconds, and faults that come faster than commits can hold it back.** It is not fixed, and no test reproduces it.
 The checker found no other breach, and no numbered promise bounds a stall while faults go on.
 A second reader found no defect in the logs: the job's own slow restores, of 0.6 s a block, took several seconds after a rollback, and both checkpoints that were begun and not committed were ended by a fault.

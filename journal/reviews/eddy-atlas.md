@@ -1,6 +1,6 @@
 # An independent check of the eddy atlas
 
-A model that wrote none of the code made this check, so its verdicts are model-labelled. It covers [promises 135 to 147](../../docs/promise-list.md#the-eddy-atlas):
+A model that wrote none of the code made this check, so its verdicts are model-labelled. It covers [promises 135 to 147](../../docs/promise-list.md#the-eddy-atlas-appending-selecting-links-and-the-north-fold):
 `--append`, `--select`, `--measure`, `--links`, several thresholds, the north fold, and `tracks`. It began at 6f34f1ea, on 4 cores of a machine whose load was over 100. Its scripts were not kept, but each finding has a test.
 
 ## What was wrong

@@ -34,3 +34,9 @@ def test_a_dataset_is_grouped_by_its_own_variable(by, output):
 def test_seasons_may_share_a_month(how, output):
     for data in ocean(), ocean().sst:
         check(data, lambda data: {"time": SeasonGrouper(["DJFM", "MAMJ", "JJAS", "SOND"])}, output, how)
+
+
+@pytest.mark.parametrize("output", [None, "out.zarr"])
+def test_a_variable_without_the_reduced_dimension_gains_no_quantiles(output):
+    result = bw.reduce(ocean(), "quantile", "time", q=[0.1, 0.9], output=output, processes=2)
+    xr.testing.assert_allclose(result, ocean().quantile([0.1, 0.9], "time"))

@@ -42,11 +42,11 @@ def reduce_in_script(dataset: "xarray.Dataset", name: Hashable, request: Request
     if request.listed and not is_real:
         return variable.compute()
     each = [result[name].variable.compute() for result in results]
-    result = xarray.Variable.concat(each, next(iter(request.listed))) if request.listed else each[0]
+    result = xarray.Variable.concat(each, next(iter(request.listed))) if request.is_list else each[0]
     if groups is None or is_grouped:
         return result
     sizes = dict(result.sizes) | groups.result_sizes
-    result = result.set_dims({dim: sizes[dim] for dim in request.dims_of_result(variable.dims, True)})
+    result = result.set_dims({dim: sizes[dim] for dim in request.dims_of_result(variable.dims, True) if dim in sizes})
     if (has_cells := request.groups_with_cells()) is None:
         return result.copy()
     return xarray.Variable(result.dims, result.where(has_cells).data, result.attrs)

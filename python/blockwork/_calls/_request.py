@@ -115,7 +115,8 @@ class Request:
         if self.groups and self.groups.are_bins_of_histogram:
             return self.groups.sizes
         sizes = dict(own) | ({} if self.weights is None else dict(self.weights.sizes))
-        return sizes | (self.groups.sizes if self.groups and set(self.groups.sizes) & set(sizes) else {})
+        groups = self.groups
+        return sizes | (groups.sizes if groups and (groups.layers or set(groups.sizes) & set(sizes)) else {})
 
     def groups_with_cells(self) -> Any:
         """A mask for a variable that lacks the groups' dimensions. None if that keeps its value in every group."""
@@ -133,7 +134,7 @@ class Request:
         kept, new = [dim for dim in dims if dim not in self.reduced], list(groups.coords) if groups else []
         if len(new) == 1 and is_in_dataset:
             ordered = new + kept
-        elif groups and len(new) == len(groups.sizes) - len(groups.layers) == 1 and not groups.are_bins_of_histogram:
+        elif groups and len(new) == len(groups.sizes) == 1 and not groups.are_bins_of_histogram:
             ordered = [new[0] if dim in groups.sizes else dim for dim in dims if dim in [*kept, *groups.sizes]]
         else:
             ordered = kept + new
