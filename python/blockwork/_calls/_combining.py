@@ -12,7 +12,7 @@ import numpy as np
 from .._errors import BadInput
 from .._writing._dataset_output import Box
 from ._dataset_call import slices_in
-from ._labelwise import merged_by_label, without_absent
+from ._labelwise import Merge, merged_by_label, without_absent
 from ._operands import LONE, Cutout, Operands
 from ._result_layout import ResultLayout
 from ._returned_block import NOTHING_IN_BINS, Returned, called
@@ -107,9 +107,9 @@ class Combination:
 
     def merge_blocks(self, dim: Hashable, earlier: Returned | None, later: Returned | None) -> Returned | None:
         """As `merge`, but raises BadInput if the answer depends on whether a NaN is skipped, and no word says so."""
-        return self.merge(dim, earlier, later, self._doubts_nan)
+        return self.merge(dim, earlier, later, doubts_nan=self._doubts_nan)
 
-    def merge(self, dim: Hashable, earlier: Returned | None, later: Returned | None,
+    def merge(self, dim: Hashable, earlier: Returned | None, later: Returned | None, *,
               doubts_nan: bool = False) -> Returned | None:
         """None stands for a block without cells, and a part without variables for one that is all land."""
         if earlier is None or later is None:
@@ -123,7 +123,7 @@ class Combination:
                                f"whole={dim!r}, or `combine` to merge the blocks' results")
         if not names:
             return earlier
-        by_name = functools.partial(self._merged_by_name, doubts_nan)
+        by_name: Merge = functools.partial(self._merged_by_name, doubts_nan)
         return merged_by_label(self._merged_by_function if callable(self.how) else by_name, earlier, later,
                                self._layout.growing)
 

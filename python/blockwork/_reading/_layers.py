@@ -115,5 +115,5 @@ def kind_of(graph: Any, name: Any) -> Kind:
         return Kind.UNKNOWN
     if id(layer) not in _kinds:
         _kinds[id(layer)] = _kind_of_tasks(layer)
-        weakref.finalize(layer, _kinds.pop, id(layer), None)
+        weakref.finalize(layer, functools.partial(_kinds.pop, id(layer), None))
     return _kinds[id(layer)]
