@@ -28,6 +28,7 @@ An append gives the same function the record, undecoded. It encodes the new part
 
 - Bounds first chose their type alone. They became reals beside times of integers, and a later part that needed a finer unit could not multiply them exactly. Now the coordinate decides for both.
 - Dates that the blocks write first always got NumPy's unit, which overflowed an int32 of seconds that had been asked for.
+- The default fill was first refused in every integer. That refused a plain copy of any file with a `crs` that was never written.
 - The property test crashed in HDF5 whenever a file with strings was opened and closed beside another handle to it. Plain xarray does so too: see [netcdf-c 2510](https://github.com/Unidata/netcdf-c/issues/2510).
   Closing the result's handle at once, and writing a lone text as characters, each only moved the crash. What stayed is that all of Blockwork's results from one file share one handle, so that it causes no such crash by itself.
 

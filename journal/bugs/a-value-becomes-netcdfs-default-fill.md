@@ -8,6 +8,6 @@ Group: output. Kind: wrong answer. Rank: 2. State: fixed.
 
 **Cause.** NetCDF takes one number of each type for missing unless a variable names another.
 
-**Fix.** Bytes are written with filling off, which frees that number. A wider integer that equals it is refused. See [the design](../encoding-outputs.md).
+**Fix.** Bytes are written with filling off, which frees that number. A wider integer that equals it is refused, unless it is unchanged from a NetCDF file, where it was missing too. See [the design](../encoding-outputs.md).
 
 **Test.** `test_encodings.py::test_no_value_becomes_the_default_fill_of_netcdf`

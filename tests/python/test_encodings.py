@@ -80,6 +80,15 @@ def test_no_value_becomes_the_default_fill_of_netcdf():
     check_file("out.nc", {"a": [127.5, 1], "time": DAYS[:2]})
 
 
+@pytest.mark.parametrize("chunks", [None, {}])
+def test_cells_that_a_netcdf_file_lacks_are_missing_in_its_copy_too(chunks):
+    series(np.int16([1, -32767])).assign(crs=np.int32(-2147483647)).to_netcdf("in.nc")
+    for day in 0, 1:
+        append(xr.open_dataset("in.nc", chunks=chunks).isel(time=[day]))
+    with netCDF4.Dataset("out.nc") as file:
+        assert file["a"][:].tolist() == [1, None]
+
+
 @pytest.mark.parametrize("encoding", [
     dict(units="seconds since 1950-01-01", dtype="i4"), dict(units="seconds since 1950-01-01 00:00:01", dtype="f4"),
     dict(units="days since 2018-01-18", _FillValue=1), dict(dtype="i2", scale_factor=7), dict(units="weeks")])

@@ -24,6 +24,7 @@ class Unencoded:
     sample: Any  # an xarray.Variable with its type and attributes
     is_in_memory: bool  # whether the sample has its values too
     path: str
+    may_have_default_fill: bool = False  # as a mark of missing cells, and not as a value
     given: dict[str, Any] = dataclasses.field(default_factory=dict)  # the caller's encoding
     record: Any = None  # the variable, as it is stored, that it is appended to
     is_label: bool = False  # whether it is a coordinate along the dimension of that append

@@ -32,6 +32,14 @@ def bounds_among(variables: Variables) -> dict[Hashable, Hashable]:
             if key in BOUNDS and variables[bounds].ndim > variables[name].ndim}
 
 
+def _means_default_fill(variable: Any) -> bool:
+    """A variable that is unchanged from a NetCDF file does, and so does one that only describes a projection. xarray
+    drops the encoding in any arithmetic, and only that of Zarr has "chunks"."""
+    known = variable.encoding
+    return "grid_mapping_name" in variable.attrs or (
+        "dtype" in known and known["dtype"] == variable.dtype and "source" in known and "chunks" not in known)
+
+
 def unencoded(path: str | os.PathLike, in_memory: Variables, samples: Variables = {},
               encoding: Mapping[Hashable, Any] = {}) -> dict[Hashable, Unencoded]:
     """`samples` have only the type and the attributes of what the blocks will write. `encoding` has the caller's dict
@@ -44,7 +52,7 @@ def unencoded(path: str | os.PathLike, in_memory: Variables, samples: Variables 
         if name in samples or not is_stacked(name, one):
             sample = one.copy(deep=False) if name in samples else plain(name, one)
             sample.attrs = _links_of(one, variables) | sample.attrs
-            described[name] = Unencoded(name, sample, name not in samples, os.fspath(path))
+            described[name] = Unencoded(name, sample, name not in samples, os.fspath(path), _means_default_fill(one))
             if isinstance(given := encoding.get(name, {}), Encoding):
                 described[name].decided = given
             else:

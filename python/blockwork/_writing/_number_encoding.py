@@ -116,7 +116,8 @@ class NumberEncoding(Encoding):
             refuse_outside_range(name, cells, self._own)
         if self.dtype != self._declared or self.decoding["mask_and_scale"]:
             cells = self._converted(cells.reshape(-1)).reshape(cells.shape)
-        refuse_default_fill(name, cells, self.attrs, self._variable.path)
+        if self._is_scaled or self.dtype != self._declared or not self._variable.may_have_default_fill:
+            refuse_default_fill(name, cells, self.attrs, self._variable.path)
         return cells
 
     def _converted(self, given: np.ndarray) -> np.ndarray:

@@ -12,7 +12,7 @@ from ._attribute_rules import SCALING, without_storage
 from ._encoding import KEYS, Encoding, Unencoded
 from ._number_encoding import NumberEncoding
 from ._plain_values import exact_cast
-from ._stored_numbers import marks_of, refuse_default_fill
+from ._stored_numbers import in_type, marks_of, refuse_default_fill
 from ._time_units import GREGORIAN, NANOSECONDS, Clock, canonical, days_since, parts_of, tick_ns
 
 
@@ -126,7 +126,8 @@ class TimeEncoding(Encoding):
             return record.dtype
         steps = list(counts) if variable.is_in_memory else [tick_ns(variable.sample.dtype), self._clock.offset_ns]
         is_whole = not any(step % self._unit_ns for step in steps) and (record is None or record.dtype.kind != "f")
-        return np.dtype(np.int64 if is_whole else np.float64)
+        holds_fill = in_type(variable.given.get("_FillValue", 0), np.dtype(np.int64)).size
+        return np.dtype(np.int64 if is_whole and holds_fill else np.float64)
 
     def _declare_decoding(self) -> None:
         from xarray import coders
