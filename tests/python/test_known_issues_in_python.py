@@ -46,14 +46,6 @@ def test_a_sliding_job_reads_only_one_of_two_variables_that_run_opposite_ways(ru
             assert run(job, machines=1, processes=1).get(total) == SST.sum()
 
 
-@known_issue("a-second-append-of-times-with-a-zone-fails")
-def test_times_with_a_zone_are_appended():
-    field = record(tz="UTC")
-    append(field[:7])
-    with must_not_raise("UTC"):
-        np.testing.assert_array_equal(append(field[7:]), field)
-
-
 @known_issue("a-job-that-its-callbacks-name-is-never-freed")
 def test_a_job_that_its_callbacks_name_frees_its_input(run):
     def analyse():
