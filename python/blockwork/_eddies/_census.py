@@ -53,7 +53,7 @@ def census(files: "str | os.PathLike | Iterable[str | os.PathLike] | xarray.Data
 
     Returns:
         The catalog, a row for each eddy (docs/spec/census.md). Its `attrs` hold the outcome. Where
-        the input has a calendar, `date` holds timestamps, or text if pandas has no such dates.
+        the input has a calendar, `date` holds timestamps, or text if that is not the Gregorian one.
         A list for `sigma` or `threshold` gives the catalogs one after another, and a column of that name.
         With an `output` of over 10 million rows it is a lazy DataFrame of Dask, if Dask and pyarrow are installed.
         Under `blockwork node`, it returns on one machine and the script ends here on the others.
@@ -108,9 +108,11 @@ def _run(source: _census_input.CensusInput, own: dict[str, Any], options: dict[s
     run_options, paths = _options.run_options(options), list(map(_identity.absolute, source.paths))
     description = source.description
     with description.sampling() if description else contextlib.nullcontext():
+        is_noted = any(own.get(name) for name in ("append", "labels", "links"))
         plan = _engine.Census.declare([*map(os.fsencode, [*paths, *_options.as_words(own)])],
                                       description and description.for_engine(), os.fsencode(sys.executable),
-                                      reads_all_headers, run_options)
+                                      reads_all_headers, run_options,
+                                      description.digest_of_cells() if description and is_noted else "")
     for line in plan.announcements(run_options):
         with contextlib.suppress(BrokenPipeError):  # Ctrl-C ends a `tee` too
             print(f"blockwork: {_census_keywords.with_keywords(line.decode(errors='replace'))}", file=sys.stderr)
