@@ -84,9 +84,6 @@ def test_a_record_that_a_dead_job_had_set_aside_is_not_begun_anew(jobs, script, 
     killed = jobs.spawn(["env", f"LD_PRELOAD={BLOCKWORK.parent / 'libdraft_faults.so'}", "DRAFT_NO_EXCHANGE=1",
                          "DRAFT_DIE_IF_VACANT=1", sys.executable, path], jobs.folder / "job", cwd=path.parent)
     assert killed.wait() == -signal.SIGKILL
-    with pytest.raises(bw.BadInput, match="put it back: mv") as error:
-        append(record()[7:], output)
-    (path.parent / str(error.value).split("'")[1]).rename(output)
     xr.testing.assert_equal(append(record()[7:], output), record())
 
 
@@ -97,7 +94,7 @@ def test_in_a_bucket(s3, output):
     assert np.array_equal(bw.open(f"s3://bucket/{output}")["sst"][:], record())
 
 
-@pytest.mark.parametrize("dtype, encoding", [("f8", {}), ("u8", {}), ("i4", {"_FillValue": -2**63})])
+@pytest.mark.parametrize("dtype, encoding", [("f8", {}), ("u8", {}), ("f4", {"_FillValue": -2**63})])
 def test_a_part_of_another_type_does_not_round_large_integers(tmp_path, dtype, encoding):
     def append(part, name):
         return bw.compute(part, tmp_path / name, append_dim="time", encoding=encoding, processes=1)
@@ -110,6 +107,13 @@ def test_a_part_of_another_type_does_not_round_large_integers(tmp_path, dtype, e
     assert xr.load_dataset(tmp_path / "large.nc", mask_and_scale=False).id.values.tolist() == ids.values.tolist()
     append(ids[1:2], "small.nc")
     assert append(ids[2:].astype(dtype), "small.nc").values.tolist() == [2, 3]
+
+
+def test_nor_does_one_of_narrower_integers_beside_a_fill_value():
+    ids = xr.DataArray([2**60 + 1, 2], {"time": range(2)}, name="sst")
+    for part in ids[:1], ids[1:].astype("i4"):
+        append(part, encoding={"_FillValue": -2**63})
+    assert stored(mask_and_scale=False).values.tolist() == ids.values.tolist()
 
 
 def test_an_append_returns_the_same_record_in_a_resume(jobs, script):
