@@ -9,7 +9,9 @@
 #include "job/program_dir.hpp"
 #include "job/sequence_dir.hpp"
 #include "protocol/launches.hpp"
+#include "status/status.hpp"
 #include "storage/ledger/registers.hpp"
+#include "storage/store/run_mark.hpp"
 
 namespace bw {
 namespace {
@@ -26,7 +28,7 @@ bool is_job_older_than_command = false;
 Ticket draw_late(const Handover& handover) {
   const NodeOptions& node = handover.first_node ? *handover.first_node : *handover.node;
   std::optional<Ticket> ticket;
-  wait_for_ledger([&] { return (ticket = draw_ticket_for(node)).has_value(); },
+  wait_for_ledger([&] { return (ticket = draw_ticket_for(node, handover.from_start)).has_value(); },
                   [] {
                     throw JobFailed(
                         "stopped by a signal while waiting for the ledger; give the same command "
@@ -43,6 +45,14 @@ bool is_said(const char* variable) {
   return value != nullptr && std::string_view(value) == "1";
 }
 
+bool has_unfinished_run(const NodeOptions& node) {
+  const JobDir dir(node.dir);
+  const std::optional<Record> copy = read_record_copy(dir.last_record());
+  const bool has_failed = copy && copy->outcome && !copy->is_done();
+  return storage::run_of_store(dir.store(node.name)) && !has_failed &&
+         !storage::status_of(dir.last_delivery());
+}
+
 // A process that gets no answer has no evidence, and so shares its launch with nobody.
 LaunchId first_launch_in(Registers& registers) {
   const Bytes own = to_bytes(LaunchId(random_number()));
@@ -53,7 +63,7 @@ LaunchId first_launch_in(Registers& registers) {
 
 bool is_said_to_be_unchanged() { return is_said(unchanged_variable); }
 
-std::optional<Ticket> draw_ticket_for(const NodeOptions& node) {
+std::optional<Ticket> draw_ticket_for(const NodeOptions& node, bool from_start) {
   std::optional<SequenceDir> sequence;
   if (!node.jobs_dir.empty()) sequence.emplace(node.jobs_dir);
   // They hold the ledger's directory, so the record is read from the same file system.
@@ -82,6 +92,9 @@ std::optional<Ticket> draw_ticket_for(const NodeOptions& node) {
       }
       ++job;
     }
+    // That is not its ledger, so nothing is written there.
+    if (job == 1 && !record && !from_start && has_unfinished_run(node))
+      return draw_ticket({LaunchId(random_number())});
     const LaunchId first = first_launch_in(*registers);
     Ticket ticket =
         draw_ticket({first, record ? &*record : nullptr, status ? &*status : nullptr, job});

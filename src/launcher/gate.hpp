@@ -16,7 +16,7 @@ inline constexpr const char* any_order_variable = "BLOCKWORK_ANY_ORDER";
 
 // For `blockwork node` and `resume`, before the program can read anything. Returns nothing if the
 // ledger does not answer.
-std::optional<Ticket> draw_ticket_for(const NodeOptions& node);
+std::optional<Ticket> draw_ticket_for(const NodeOptions& node, bool from_start = false);
 // For processes that are one launch by construction: local machines, or the steps of Slurm.
 Ticket ticket_of_a_new_launch();
 

@@ -13,12 +13,9 @@ from pathlib import Path
 
 import numpy as np
 import pytest
-import xarray as xr
 from refusals import must_not_raise
 from harness import BLOCKWORK, TIMEOUT_SECONDS, blockwork, words
-from pools import start_pool
 from test_census_append import Record
-from test_compute_append import append, record
 from test_sliding import SST, sliding_job
 
 import blockwork as bw
@@ -72,32 +69,6 @@ def fail_once(script, calls, *options):
     return failed
 
 
-@known_issue("a-failed-script-does-not-name-its-folder")
-def test_a_script_that_fails_names_the_folder_that_it_keeps(script):
-    """A call names it too if the host is slow, so only what follows the call counts."""
-    failed = fail_once(script, "bw.reduce(sst, 'sum')\nos.write(2, b'after the call')")
-    assert all(folder.name in failed.stderr.partition("after the call")[2] for folder in Path().glob("blockwork-*"))
-
-
-@known_issue("a-resumed-script-keeps-its-folder")
-def test_a_script_that_ends_well_in_a_resume_leaves_no_folder(script):
-    fail_once(script, "bw.reduce(sst, 'sum')")
-    folder, = Path().glob("blockwork-*")
-    blockwork("resume", folder, check=True)
-    assert not folder.exists()
-
-
-@known_issue("a-script-with-a-job-between-two-appends-is-not-resumed")
-def test_a_script_is_resumed_although_a_job_lies_between_its_appends(script):
-    fail_once(script, """
-        first = bw.compute(sst[:1], "out.nc", append_dim="time")
-        print(float(bw.reduce(first, "mean")))
-        bw.compute(sst[1:], "out.nc", append_dim="time")
-    """, "--dir", "job")
-    resumed = blockwork("resume job")
-    assert resumed.stdout == "1.0\nended\n", resumed.stderr
-
-
 @known_issue("a-script-is-not-resumed-after-it-extends-its-own-catalog")
 def test_a_script_is_resumed_although_it_has_extended_its_own_catalog(jobs, script):
     Record(jobs, shape=(3, 1, 30, 40))
@@ -116,16 +87,3 @@ def test_a_node_appends_nothing_if_nothing_is_new(jobs, start_node):
     days.run(1, 3)
     node = start_node("a", [BLOCKWORK, *words(*days.words(1, 3), "--append")], machines=1, processes=1)
     assert node.wait() == 0 and "appending 1 " not in node.stderr
-
-
-@pytest.fixture
-def pool(jobs):
-    with bw.connect(start_pool(jobs, 1).dir) as connected:
-        yield connected
-
-
-@known_issue("a-call-that-runs-no-job-fails-on-a-pool")
-def test_an_append_with_nothing_new_does_nothing_on_a_pool(pool):
-    append(record(), pool=False).close()
-    with must_not_raise("ended without a result"):
-        xr.testing.assert_equal(bw.compute(record(), "out.nc", append_dim="time"), record())

@@ -103,14 +103,16 @@ def test_nor_does_a_script(script):
 def test_a_script_that_fails_shows_its_line_and_keeps_its_finished_calls(script):
     Path("mistake").touch()
     done = subprocess.run([sys.executable, script(TWO_CALLS)], capture_output=True, text=True)
-    *_, place, line, message = done.stderr.splitlines()
+    *_, place, line, message, kept = done.stderr.splitlines()
     assert done.returncode == 2 and place.endswith('job.py", line 8, in <module>')
     assert line.startswith("    print(float(bw.reduce(means") and message.startswith("blockwork: ") and "'y'" in message
     os.remove("mistake")
     folder, = Path().glob("blockwork-*")
-    log = (folder / "logs/m0.jsonl").read_text()
+    assert folder.name in kept
+    os.link(folder / "logs/m0.jsonl", "log")  # which outlasts the folder
+    log = Path("log").read_text()
     assert subprocess.run([BLOCKWORK, "resume", folder], capture_output=True, text=True).stdout == "5.5\n"
-    assert (folder / "logs/m0.jsonl").read_text() == log
+    assert Path("log").read_text() == log
 
 
 def test_a_call_that_fails_names_its_folder(capfd):
