@@ -66,6 +66,8 @@ bool is_program_unfinished(const bw::JobDir& dir) try {
   if (!is_slurms_dir && job.node->jobs_dir.empty()) return false;
   const bw::SequenceDir sequence(is_slurms_dir ? bw::program_dir_of(dir, job)
                                                : bw::fs::path(job.node->jobs_dir));
+  // A pool's job cannot be resumed, and its client is told how the program has ended.
+  if (bw::PoolDir::is_at(sequence.path().parent_path().parent_path())) return false;
   const int latest = sequence.latest_job();
   // Slurm's command marks an ending whenever it exits, but removes the last result only on success.
   if (is_slurms_dir || job.node->is_slurms) return sequence.has_result(latest);
@@ -181,7 +183,7 @@ int resume(const Words& words) {
   refuse_if_running(
       bw::JobDir(job.first_node ? bw::fs::path(handover.node->dir) : bw::program_dir_of(dir, job)));
   if (handover.node && !handover.node->name.empty())
-    handover.ticket = bw::draw_ticket_for(*handover.node);
+    handover.ticket = bw::draw_ticket_for(*handover.node, handover.from_start);
   setenv(bw::hash_seed_variable, job.hash_seed.c_str(), /*replace=*/0);
   become_job(handover, job.executable, job.command);
 }
