@@ -56,6 +56,10 @@ struct Request {
   bool is_for_keys = false;  // It goes to a service on this machine, and never through a proxy.
 };
 
+// A count that rises while any large transfer of this process is moving. The requests of a ledger,
+// which go on even if all else is stuck, are too small for it.
+std::uint64_t progress_of_large_transfers();
+
 // Sends the requests, many at once, and repeats each until it has a reply that a repeat would not
 // change. It reports each as it ends, with that reply or with an error. A range whose reply is ok
 // has been filled.

@@ -30,8 +30,12 @@ std::vector<fs::path> visible_stores_of(const Record& record, LogId stripe) {
 }  // namespace
 
 StripeWait::StripeWait(const PreparedJob& job, const Record& record, OutputFiles& outputs,
-                       std::optional<Hash>& given_up)
-    : job_(job), record_(record), outputs_(outputs), given_up_(given_up) {
+                       std::optional<Hash>& given_up, std::string publisher)
+    : job_(job),
+      record_(record),
+      outputs_(outputs),
+      given_up_(given_up),
+      publisher_(std::move(publisher)) {
   outputs.set_stripe_holders(find_stripe_holders(record, nullptr));
 }
 
@@ -51,6 +55,8 @@ void StripeWait::on_absent(const OutputPiece& piece) {
   const std::string holders = holders_of(record_, piece.stripe);
   if (now - awaited_since_ >= Timeouts::role_timeout && named_.insert(piece.stripe).second) {
     if (!has_port) throw JobFailed("no port is free to fetch the output; add one to --ports");
+    if (!publisher_.empty() && named_.size() == 1)
+      say(fmt::format("the output is written on {}, but this machine does not see it", publisher_));
     say(fmt::format("the job has finished, but a part of its output must come from {}; waiting",
                     holders));
   }

@@ -11,8 +11,9 @@ namespace bw {
 class StripeWait {
  public:
   // Tells `outputs` of the holders that the record names. `given_up` outlasts one attempt to write.
+  // `publisher` is the other machine that has written the output, if any has.
   StripeWait(const PreparedJob& job, const Record& record, OutputFiles& outputs,
-             std::optional<Hash>& given_up);
+             std::optional<Hash>& given_up, std::string publisher);
 
   // Call it after each try that has failed. It looks for holders that have been launched again,
   // then names the machines that it waits for, and in the end throws JobFailed.
@@ -23,6 +24,7 @@ class StripeWait {
   const Record& record_;
   OutputFiles& outputs_;
   std::optional<Hash>& given_up_;  // the piece for which an earlier attempt has waited in vain
+  std::string publisher_;
   std::unique_ptr<Registers> registers_;
   WatchedClock clock_;
   Hash awaited_;

@@ -8,7 +8,8 @@ import sys
 
 import netCDF4
 import pytest
-from harness import BLOCKWORK, wait_until, words
+from harness import BLOCKWORK, blockwork, wait_until, words
+from pools import kill, start_pool, submit, with_descendants
 from test_census_append import FORMATS, Record, contents, read
 from test_publishing import hooked
 
@@ -230,3 +231,19 @@ def test_a_record_of_zarr_in_a_bucket_goes_on_after_its_writer_was_stopped(jobs,
     for name in record.names:
         s3.download(record.at + name, jobs.folder / name)
     record.assert_reaches(7)
+
+
+def test_a_pool_that_is_started_again_keeps_a_later_catalog(jobs, monkeypatch):
+    with monkeypatch.context() as patch:
+        patch.setenv("LD_PRELOAD", FAULTS)
+        patch.setenv("DRAFT_STOP_AT_SYNC", str(jobs.folder / "stopped"))
+        pool = start_pool(jobs, 1)
+        client = submit(jobs, 1, "census --synthetic 60,1,512,512 -o eddies.csv")
+    wait_until(lambda: list(client.dir.rglob("editions-*-1")), "the job to begin")
+    kill(with_descendants(pool.process.pid))
+    client.kill()
+    blockwork("census --synthetic 2,1,64,96 --processes 1 -o eddies.csv", cwd=jobs.folder).check_returncode()
+    confirmed = contents(jobs.folder, ["eddies.csv"])
+    start_pool(jobs, 1)
+    submit(jobs, 2, "census --synthetic 2,1,64,96 -o next.csv").outcome()  # which waits for the first
+    assert contents(jobs.folder, ["eddies.csv"]) == confirmed

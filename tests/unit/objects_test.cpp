@@ -4,6 +4,7 @@
 
 #include <fstream>
 #include <random>
+#include <set>
 #include <thread>
 
 #include "base/threads.hpp"
@@ -117,6 +118,16 @@ TEST_F(Objects, AStalledRangeIsResumedWhereItStopped) {
   const nlohmann::json counts = store.faults();
   EXPECT_GT(counts.value("stall", 0), 0);
   EXPECT_LT(counts["bytes_down"], 5 << 18);
+}
+
+TEST_F(Objects, AnUploadShowsProgressBeforeItEndsButASmallRequestShowsNone) {
+  std::set<std::uint64_t> counts{progress_of_large_transfers()};
+  const Client watched({.while_waiting = [&] { counts.insert(progress_of_large_transfers()); }});
+  watched.put("s3://bucket/a", "small");
+  EXPECT_EQ(counts.size(), 1U);
+  store.faults("stream_mb_s=20");
+  watched.put("s3://bucket/a", std::string(32 << 20, 'x'));
+  EXPECT_GT(counts.size(), 2U);
 }
 
 // Otherwise a try that was given up could overwrite the whole object that its repeat has made.

@@ -358,17 +358,23 @@ TEST(StagingOfAFile, NetcdfIsReadBackOnce) {
   Launcher(dir / "out.nc").run();  // which verifies the seal
 }
 
-TEST(StagingOfParquet, TheWriterReadsNoLaterFileThatIsAsItsMakerLeftIt) {
+TEST(StagingOfParquet, ALaterFileIsCheckedWhateverItsTime) {
   const storage_rig::Scratch dir;
   const Launcher launcher(dir / "out.parquet");
   const auto writer = launcher.write(launcher.emit());
   writer->catch_up();
-  const std::vector<Bytes> later = launcher.emit();
-  const std::uint64_t before = bytes_read();
-  for (const Bytes& piece : later) writer->write(piece);
-  writer->publish();  // which reads back the first file, since it has made that one
-  EXPECT_LT(bytes_read() - before,
-            fs::file_size(dir / "out.parquet/part-00000000.parquet") * 11 / 10);
+  const std::vector<Bytes> later = launcher.emit(Epoch(2));
+  for (const auto& entry : fs::recursive_directory_iterator(dir / "")) {
+    if (!entry.path().filename().native().starts_with("2-")) continue;
+    const fs::file_time_type time = fs::last_write_time(entry);
+    std::fstream(entry.path()).seekp(100) << "harm";
+    fs::last_write_time(entry, time);
+  }
+  const auto publish = [&] {
+    for (const Bytes& piece : later) writer->write(piece);
+    writer->publish();
+  };
+  EXPECT_THAT(publish, ThrowsMessage<JobFailed>(HasSubstr("is damaged")));
 }
 
 TEST_P(Staging, ASummaryKnowsItsOwnFile) {
@@ -392,7 +398,7 @@ TEST_P(Staging, ADamagedOrMissingPieceIsNeverPublished) {
     std::fstream(file).seekp(100) << "harm";
     fs::last_write_time(file, time);
   };
-  harms.emplace_back(without_a_trace);  // Of Parquet, this is found only in the first file.
+  harms.emplace_back(without_a_trace);
   for (const auto& harm : harms) {
     const Launcher launcher(path);
     const std::vector<Bytes> log = launcher.emit();

@@ -191,6 +191,7 @@ class BucketArea final : public StagingArea {
   void try_upload(const std::string& marker) const try {
     client_.begin_upload(marker);
     abort_uploads(marker);
+    client_.abort_upload(client_.begin_upload(url()));  // a policy may single that key out
   } catch (const objects::Refused& refusal) {
     refuse_for_lack_of("begin, list and abort multipart uploads", refusal);
   }
