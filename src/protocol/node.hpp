@@ -75,7 +75,7 @@ class Node {
   HolderSign holder_sign_{context_, ledger_};
   ReplicaManager replica_manager_;
   PieceList pieces_{context_, replica_manager_};
-  SetAsideReplicas set_aside_{context_, replica_manager_.store()};
+  SetAsideReplicas set_aside_{context_, replica_manager_};
   SpeedChecks speeds_{context_, ledger_, replica_manager_};
   Saver saver_;
   Restorer restorer_;

@@ -65,6 +65,25 @@ TEST_P(FailedSync, AFailedReadLosesNothing) {
   EXPECT_TRUE(packs->lacking({blob.hash}).empty());
 }
 
+// The node cannot tell which blobs a manifest names while the store seems to lack it.
+TEST_P(FailedSync, NothingIsDeletedWhileAKeptBlobCannotBeRead) {
+  const Blob manifest = blob_of(1), state = blob_of(2);
+  auto packs = open_packs();
+  ASSERT_TRUE(packs->put({manifest, state}) && packs->sync());
+  for (const bool fails_from_the_start : {false, true}) {
+    packs.reset();
+    if (!fails_from_the_start) packs = open_packs();
+    with_failing(SYS_pread64, [&] {
+      if (fails_from_the_start) packs = open_packs();
+      EXPECT_EQ(packs->lacking({manifest.hash}).size(), 1);
+    });
+    packs->keep_only({manifest.hash});
+    EXPECT_TRUE(packs->lacking({manifest.hash, state.hash}).empty());
+  }
+  packs->keep_only({manifest.hash});
+  EXPECT_EQ(packs->lacking({manifest.hash, state.hash}), std::vector{state.hash});
+}
+
 TEST_P(FailedSync, AFailedReadDuringCompactionLosesNothing) {
   const auto packs = std::make_unique<PackSet>(dir, 2000);  // four blobs each
   std::vector<Hash> kept;

@@ -33,6 +33,22 @@ bool knows_its_replicas(const ClusterSnapshot& cluster, const Heartbeat& heartbe
   return heartbeat.version >= cluster.versions.commit && !heartbeat.checking;
 }
 
+// Whether the record lists too few other holders for some part that this machine has set aside.
+bool has_set_aside_to_hand_over(const ClusterSnapshot& cluster, const Heartbeat& heartbeat) {
+  const std::shared_ptr<const Commit>& commit = cluster.record.set_aside.commit;
+  const auto wanted = std::min<std::ptrdiff_t>(std::ssize(cluster.replicas.staying()), 2);
+  const auto is_needed = [&](const Shard* part) {
+    const auto is_listed = [&](MachineId one) {
+      return std::ranges::count(part->holders, one) > 0;
+    };
+    return heartbeat.store.set_aside.contains(part->manifest) &&
+           std::ranges::count_if(cluster.replicas.staying_set_aside_holders(part->manifest),
+                                 is_listed) < wanted;
+  };
+  return commit &&
+         (heartbeat.store.is_checking_set_aside || std::ranges::any_of(commit->parts(), is_needed));
+}
+
 }  // namespace
 
 bool is_last_commit_made(const ClusterSnapshot& cluster) {
@@ -60,7 +76,8 @@ Departures::Departures(const ClusterSnapshot& cluster, bool is_paused,
     } else if (goes_on() && heartbeat.since_notice >= cluster.settings.timeouts.notices_gather() &&
                member.alive && member.node.instance == heartbeat.node.instance &&
                (is_out_of_time(machine) || !has_work(machine))) {
-      ready_.push_back(machine);
+      if (is_out_of_time(machine) || !has_set_aside_to_hand_over(cluster, heartbeat))
+        ready_.push_back(machine);
     }
   }
 }

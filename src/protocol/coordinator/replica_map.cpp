@@ -16,6 +16,37 @@ std::vector<std::size_t> places_by_name(const View& view) {
   return places;
 }
 
+using Holders = std::map<Hash, std::vector<MachineId>>;
+
+const std::vector<MachineId>& find_in(const Holders& holders, Hash manifest) {
+  static const std::vector<MachineId> nobody;
+  const auto found = holders.find(manifest);
+  return found == holders.end() ? nobody : found->second;
+}
+
+std::shared_ptr<const Commit> add_holders_to(const std::shared_ptr<const Commit>& commit,
+                                             const Holders& holders) {
+  if (!commit) return commit;
+  const auto has_grown = [&](const Shard& shard) {
+    return !std::ranges::includes(shard.holders, find_in(holders, shard.manifest));
+  };
+  if (std::ranges::none_of(commit->shards, has_grown) && !has_grown(commit->output) &&
+      std::ranges::none_of(commit->stripes, has_grown, &Stripes::value_type::second))
+    return commit;
+
+  // Holders that are away stay listed, since they may come back with their replicas.
+  const auto add_holders = [&](Shard& shard) {
+    const std::vector<MachineId> listed = std::exchange(shard.holders, {});
+    std::ranges::set_union(listed, find_in(holders, shard.manifest),
+                           std::back_inserter(shard.holders));
+  };
+  auto updated = std::make_shared<Commit>(*commit);
+  std::ranges::for_each(updated->shards, add_holders);
+  add_holders(updated->output);
+  std::ranges::for_each(updated->stripes, add_holders, &Stripes::value_type::second);
+  return updated;
+}
+
 }  // namespace
 
 ReplicaMap::ReplicaMap(const FailureDetector& detector, const Standings& standings,
@@ -31,6 +62,7 @@ ReplicaMap::ReplicaMap(const FailureDetector& detector, const Standings& standin
     const Heartbeat& heartbeat = *peer.heartbeat;
     present_[machine.value] = &peer;
     for (const Hash manifest : heartbeat.holds) holders_[manifest].push_back(machine);
+    for (const Hash part : heartbeat.store.set_aside) set_aside_holders_[part].push_back(machine);
     up_to_date_[machine.value] = heartbeat.progress.generation == record.generation;
     if (!view.member(machine).alive || !heartbeat.takes_replicas) continue;
     const Standing::Replicas replicas = standings.of(peer.node.name, record.health, now).replicas;
@@ -66,16 +98,18 @@ void ReplicaMap::spare_leavers() {
   (staying_.size() == 1 ? preferred_ : targets_) = staying_;
 }
 
+std::vector<MachineId> ReplicaMap::those_staying(std::vector<MachineId> machines) const {
+  std::erase_if(machines,
+                [&](MachineId one) { return !std::ranges::binary_search(staying_, one); });
+  return machines;
+}
+
 std::vector<MachineId> ReplicaMap::staying_holders(Hash manifest) const {
-  std::vector<MachineId> found = holders(manifest);
-  std::erase_if(found, [&](MachineId one) { return !std::ranges::binary_search(staying_, one); });
-  return found;
+  return those_staying(holders(manifest));
 }
 
 const std::vector<MachineId>& ReplicaMap::holders(Hash manifest) const {
-  static const std::vector<MachineId> nobody;
-  const auto found = holders_.find(manifest);
-  return found == holders_.end() ? nobody : found->second;
+  return find_in(holders_, manifest);
 }
 
 std::vector<MachineId> ReplicaMap::confirmed_holders(Hash manifest) const {
@@ -101,24 +135,20 @@ const PeerState* ReplicaMap::peer(MachineId machine) const { return present_.at(
 
 std::shared_ptr<const Commit> ReplicaMap::with_holders(
     const std::shared_ptr<const Commit>& commit) const {
-  if (!commit) return commit;
-  const auto has_grown = [&](const Shard& shard) {
-    return !std::ranges::includes(shard.holders, holders(shard.manifest));
-  };
-  if (std::ranges::none_of(commit->shards, has_grown) && !has_grown(commit->output) &&
-      std::ranges::none_of(commit->stripes, has_grown, &Stripes::value_type::second))
-    return commit;
+  return add_holders_to(commit, holders_);
+}
 
-  // Holders that are away stay listed, since they may come back with their replicas.
-  const auto add_holders = [&](Shard& shard) {
-    const std::vector<MachineId> listed = std::exchange(shard.holders, {});
-    std::ranges::set_union(listed, holders(shard.manifest), std::back_inserter(shard.holders));
-  };
-  auto updated = std::make_shared<Commit>(*commit);
-  std::ranges::for_each(updated->shards, add_holders);
-  add_holders(updated->output);
-  std::ranges::for_each(updated->stripes, add_holders, &Stripes::value_type::second);
-  return updated;
+const std::vector<MachineId>& ReplicaMap::set_aside_holders(Hash manifest) const {
+  return find_in(set_aside_holders_, manifest);
+}
+
+std::vector<MachineId> ReplicaMap::staying_set_aside_holders(Hash manifest) const {
+  return those_staying(set_aside_holders(manifest));
+}
+
+std::shared_ptr<const Commit> ReplicaMap::with_set_aside_holders(
+    const std::shared_ptr<const Commit>& commit) const {
+  return add_holders_to(commit, set_aside_holders_);
 }
 
 }  // namespace bw

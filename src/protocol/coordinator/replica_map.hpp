@@ -47,11 +47,19 @@ class ReplicaMap {
   // Returns the commit with these holders added to its lists, or the same one if none is new.
   std::shared_ptr<const Commit> with_holders(const std::shared_ptr<const Commit>& commit) const;
 
+  // As holders(), staying_holders() and with_holders(), for the parts of Record::set_aside.
+  const std::vector<MachineId>& set_aside_holders(Hash manifest) const;
+  std::vector<MachineId> staying_set_aside_holders(Hash manifest) const;
+  std::shared_ptr<const Commit> with_set_aside_holders(
+      const std::shared_ptr<const Commit>& commit) const;
+
  private:
+  std::vector<MachineId> those_staying(std::vector<MachineId> machines) const;
   void find_sources(const Commit& commit);
   void spare_leavers();
 
   std::map<Hash, std::vector<MachineId>> holders_;
+  std::map<Hash, std::vector<MachineId>> set_aside_holders_;
   LastingSources sources_;
   std::vector<const PeerState*> present_;  // by machine; null if it is not
   std::vector<bool> up_to_date_;           // by machine: whether it knows the present generation

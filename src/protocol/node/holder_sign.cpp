@@ -15,6 +15,10 @@ void HolderSign::tick(bool misses_coordinator, const std::set<Hash>& holds) {
   const Record& record = ledger_.record();
   const bool has_any_signed =
       std::exchange(signs_seen_, record.holder_signs) != record.holder_signs;
+  // The election reads the ledger only near the end of the failure timeout, which may be far longer
+  // than the wait before a redo.
+  if (misses_coordinator && record.view && context_.settings.on_loss == OnLoss::redo)
+    ledger_.refresh(Timeouts::holder_sign_interval);
   if (!misses_coordinator || !is_awaited(holds)) return due_at_.reset();
   const Duration turn =
       Timeouts::turn_of(context_.self.instance.value % context_.settings.machines);

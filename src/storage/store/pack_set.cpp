@@ -80,7 +80,15 @@ std::vector<Hash> PackSet::lacking(const std::vector<Hash>& hashes) {
     }
   }
   std::vector<Hash> absent;
-  std::ranges::copy_if(hashes, std::back_inserter(absent), [&](Hash hash) { return !holds(hash); });
+  const bool is_all_indexed = is_listed_ && std::ranges::all_of(packs_, [](const auto& entry) {
+                                return entry.second.is_indexed;
+                              });
+  for (const Hash hash : hashes) {
+    in_doubt_.erase(hash);
+    if (holds(hash)) continue;
+    absent.push_back(hash);
+    if (index_.contains(hash) || !is_all_indexed) in_doubt_.insert(hash);
+  }
   return absent;
 }
 
@@ -95,6 +103,8 @@ bool PackSet::sync() {
 }
 
 void PackSet::keep_only(const std::vector<Hash>& hashes) {
+  if (std::ranges::any_of(hashes, [&](Hash hash) { return in_doubt_.contains(hash); })) return;
+  in_doubt_.clear();
   Index kept(std::min(hashes.size(), index_.size()));
   std::map<PackNumber, std::uint64_t> live_bytes;
   for (const Hash hash : hashes) {
@@ -274,6 +284,7 @@ bool PackSet::append(std::span<const Blob> blobs) {
     index_[extent.hash] = Place{number, extent, syncs_ + 2, true};  // as Store::lacking promises
     pack.bytes = extent.offset + extent.bytes;
     damaged_.erase(extent.hash);
+    in_doubt_.erase(extent.hash);
   }
   pack.identity = pack.writer.status().value_or(pack.identity);
   return true;

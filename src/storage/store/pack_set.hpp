@@ -87,6 +87,7 @@ class PackSet {
   bool names_synced_ = false;
   bool lost_blobs_ = false;  // someone deleted or cut a pack, so the next sync must fail
   std::set<Hash> damaged_;   // likewise: found by reading back, and not written again since
+  std::set<Hash> in_doubt_;  // `lacking` has named these, perhaps only because a read failed
 };
 
 }  // namespace bw::storage

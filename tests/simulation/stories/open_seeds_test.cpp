@@ -15,23 +15,9 @@ void expect_to_fail(std::uint64_t seed, std::string_view ending, std::string_vie
   known_issue(page, [&] { EXPECT_EQ(text, ""); });
 }
 
-TEST(OpenSeed, OnlyASyncedCopyBringsACommitBack) {
-  expect_to_fail(46728580708, "was gone", "a-commit-is-taken-up-again-from-an-unsynced-copy");
-}
-
-TEST(OpenSeed, ARestartedHolderIsAwaitedUnderALongTimeout) {
-  expect_to_fail(46728580665, "holds what it lacks, and reaches the ledger",
-                 "a-restarted-holder-is-not-awaited-under-a-long-timeout");
-}
-
 TEST(OpenSeed, TheStatusNamesALostPlanState) {
   expect_to_fail(13541080283, "holds what it lacks, and reaches the ledger",
                  "a-lost-plan-state-is-reported-as-all-blocks");
-}
-
-TEST(OpenSeed, AReplicaThatIsSetAsideOutlivesAFailedRead) {
-  expect_to_fail(46103580180, "of the commit that is set aside",
-                 "one-failed-read-drops-a-replica-that-is-set-aside");
 }
 
 TEST(OpenSeed, APauseForRoomIsSteady) {

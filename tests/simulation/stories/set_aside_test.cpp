@@ -1,0 +1,87 @@
+// A commit that is set aside stays whole for as long as the job may return to it.
+
+#include "notices.hpp"
+#include "stories/loss_story.hpp"
+
+namespace bw::sim::losses {
+namespace {
+
+// Calls `action` once, as the job goes back to its input.
+struct AtRedo : Observer {
+  void on_record(const Record* /*before*/, const Record& after) override {
+    if (after.set_aside.commit && action) std::exchange(action, nullptr)();
+  }
+  Action action;
+};
+
+// The holders of a shard die, and return 12 s after the job has gone back. `meanwhile` is called as
+// it does so.
+std::unique_ptr<Story> set_aside_and_return(const Scenario& scenario, std::uint64_t round,
+                                            const Story::Strike& meanwhile) {
+  AtRedo at_redo;
+  return std::make_unique<Story>(scenario, round, [&](Story& story, const Commit& commit) {
+    lose_a_shard(story, commit);
+    story.world.add_observer(at_redo);
+    at_redo.action = [&, commit] {
+      meanwhile(story, commit);
+      for (Machine* holder : story.holders_of(commit.shards.back()))
+        story.world.timeline.after(12s, [holder] { holder->boot(); });
+    };
+  });
+}
+
+// The checker of lineages fails the run if the job returns to blobs that are not synced.
+TEST(SetAside, OnlyASyncedCopyBringsACommitBack) {
+  const auto story = set_aside_and_return(plain_job(5, 60s), 140, [](Story& story, auto& commit) {
+    for (Machine* holder : story.holders_of(commit.shards.back())) {
+      // As if the disk had been emptied, and a process had died after writing the same again.
+      auto& blobs = const_cast<Disk::Contents&>(holder->disk.contents());
+      for (auto& [hash, blob] : blobs) blob.synced = false;
+    }
+  });
+  EXPECT_TRUE(story->record().is_done());
+  EXPECT_EQ(story->events["reinstate"], 1);
+}
+
+TEST(SetAside, AReplicaOutlivesAFailedRead) {
+  const auto story = set_aside_and_return(plain_job(5, 60s), 140, [](Story& story, auto&) {
+    for (Machine& machine : story.world.machines) {
+      ++machine.disk.unreadable;
+      story.world.timeline.after(100ms, [&machine] { --machine.disk.unreadable; });
+    }
+  });
+  EXPECT_TRUE(story->record().is_done());
+  EXPECT_EQ(story->events["reinstate"], 1);
+}
+
+// Two new machines come, and all that are left of the old ones get notice.
+void replace_the_survivors(Story& story, const Commit& /*commit*/) {
+  World& world = story.world;
+  for (Machine& machine : world.machines) {
+    if (machine.nodes().empty()) world.timeline.after(0s, [&machine] { machine.boot(); });
+    if (machine.up()) world.timeline.after(1s, [&] { give_notice_to_one(world, machine); });
+  }
+}
+
+TEST(SetAside, AMachineThatLeavesHandsItsPartsOver) {
+  Scenario scenario = plain_job(7, 60s);
+  scenario.hardware.spares = 2;
+  scenario.settings.machines = 5;
+  const auto story = set_aside_and_return(scenario, 140, replace_the_survivors);
+  EXPECT_TRUE(story->record().is_done());
+  EXPECT_EQ(story->events["gone:left"], 3);
+  EXPECT_EQ(story->events["reinstate"], 1);
+}
+
+TEST(SetAside, SoDoesOneThatHoldsAStripe) {
+  Scenario scenario = job_in_stripes(18);
+  scenario.hardware.spares = 2;
+  scenario.settings.machines = 16;
+  const auto story = set_aside_and_return(scenario, 100, replace_the_survivors);
+  EXPECT_TRUE(story->record().is_done());
+  EXPECT_EQ(story->events["gone:too-soon"], 0);
+  EXPECT_EQ(story->events["reinstate"], 1);
+}
+
+}  // namespace
+}  // namespace bw::sim::losses
