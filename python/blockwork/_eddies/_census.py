@@ -89,6 +89,9 @@ def census(files: "str | os.PathLike | Iterable[str | os.PathLike] | xarray.Data
 
 def _input_of(files: Any, own: dict[str, Any]) -> _census_input.CensusInput:
     if hasattr(files, "data_vars"):
+        if own.get("apply_valid_range"):
+            raise BadInput("a Dataset keeps xarray's values, so `apply_valid_range` needs the paths of its files: give "
+                           "those, or mask the values with .where()")
         own["ignore_valid_range"] = True  # a Dataset keeps xarray's values, also where its files are read
         return _census_input.input_for(files, own, present_call().rereadable)
     if hasattr(files, "dims"):
@@ -105,9 +108,11 @@ def _run(source: _census_input.CensusInput, own: dict[str, Any], options: dict[s
     run_options, paths = _options.run_options(options), list(map(_identity.absolute, source.paths))
     description = source.description
     with description.sampling() if description else contextlib.nullcontext():
+        is_noted = any(own.get(name) for name in ("append", "labels", "links"))
         plan = _engine.Census.declare([*map(os.fsencode, [*paths, *_options.as_words(own)])],
                                       description and description.for_engine(), os.fsencode(sys.executable),
-                                      reads_all_headers, run_options)
+                                      reads_all_headers, run_options,
+                                      description.digest_of_cells() if description and is_noted else "")
     for line in plan.announcements(run_options):
         with contextlib.suppress(BrokenPipeError):  # Ctrl-C ends a `tee` too
             print(f"blockwork: {_census_keywords.with_keywords(line.decode(errors='replace'))}", file=sys.stderr)
