@@ -112,13 +112,9 @@ Record decode_record(const Bytes& bytes) {
 }
 
 std::vector<const Shard*> missing_parts(const CoordinatorStatus& status, const Commit& commit) {
-  std::vector<const Shard*> parts;
-  parts.reserve(status.missing_logs.size());
-  for (const LogId log : status.missing_logs) parts.push_back(&commit.log(log));
-  if (!parts.empty()) return parts;
-  for (const Shard& shard : commit.shards) {
-    if (!intersection(shard.blocks, status.missing).empty()) parts.push_back(&shard);
-  }
+  std::vector<const Shard*> parts = commit.parts();
+  std::erase_if(
+      parts, [&](const Shard* part) { return !status.missing_manifests.contains(part->manifest); });
   return parts;
 }
 

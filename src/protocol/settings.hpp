@@ -51,9 +51,6 @@ struct Settings {
   bool has_lasting_place = false;
   // An object of the lasting copy takes no more blobs once it has this size.
   std::uint64_t lasting_object_bytes = std::uint64_t{16} << 20;
-  // For a program's later job whose input is not re-readable, if only two machines survived the job
-  // before. One that has died since must not stop the program, any more than if it had died then.
-  bool may_be_last_survivor = false;
   Ticket ticket{};  // unlike the rest, it is this process's own
   // In a job that slides, a machine computes no further ahead while this much, for each window that
   // it computes at a time, waits for earlier windows.
@@ -61,7 +58,7 @@ struct Settings {
 
   bool has_relays() const { return machines > relay_width; }
   // Whether a machine that begins the job alone goes ahead, and keeps one replica.
-  bool may_begin_alone() const { return machines == 1 || may_be_last_survivor; }
+  bool may_begin_alone() const { return machines == 1; }
 };
 
 }  // namespace bw

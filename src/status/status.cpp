@@ -64,9 +64,10 @@ void add_status(Status& status, const CoordinatorStatus& coordinator_status, con
                      "; the job goes on when that disk has room, or a machine joins";
   } else if (coordinator_status.awaits_second_store) {
     status.no_room =
-        "the input is not re-readable, and there are not two machines with working stores to save "
-        "it on; the job begins when there are. To run without a second copy, start a new job with "
-        "--machines 1";
+        "the input is not re-readable, so no round runs until two machines with working stores "
+        "have "
+        "saved it; start another node, or on one host stop the job and resume it. To run without a "
+        "second copy, start a new job with --machines 1";
   } else if (coordinator_status.awaits_word) {
     status.no_room =
         "the machines that are left were started after the job had begun, and a new launch cannot "

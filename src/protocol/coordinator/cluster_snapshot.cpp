@@ -61,10 +61,21 @@ bool ClusterSnapshot::is_any_present(const std::function<bool(const Heartbeat&)>
 }
 
 // A job that never had a second machine keeps one replica to resume from. But a job that has lost
-// all machines but one must not replace a commit that has two replicas.
+// all machines but one must not replace a commit that has two replicas. Input that is not
+// re-readable is better on one disk than on none, and then gets its second replica by a repair.
 std::size_t ClusterSnapshot::replicas_needed(std::size_t targets) const {
+  if (is_input_unsaved()) return record.commit ? 0 : std::min<std::size_t>(targets, 2);
   if (targets >= 2) return 2;
   return view.members.size() == 1 && settings.may_begin_alone() ? targets : 0;
+}
+
+bool ClusterSnapshot::is_input_unsaved() const {
+  return !plan.rereadable && !settings.may_begin_alone() &&
+         !(record.commit && record.commit->replicated);
+}
+
+bool ClusterSnapshot::awaits_second_copy_of_input() const {
+  return view.started() && is_input_unsaved() && replicas_needed(replicas.targets().size()) == 0;
 }
 
 bool ClusterSnapshot::is_leaving(MachineId machine) const {

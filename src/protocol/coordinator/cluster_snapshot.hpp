@@ -34,6 +34,10 @@ struct ClusterSnapshot {
   // How many holders each shard of a commit needs, if `targets` machines can take replicas. It is 0
   // if no commit may be made.
   std::size_t replicas_needed(std::size_t targets) const;
+  // Input that is not re-readable has not been saved on two machines yet, so no round may run.
+  bool is_input_unsaved() const;
+  // That is so, and one machine has done all that it can about it.
+  bool awaits_second_copy_of_input() const;
   // Whether some shard of the last commit has no live replica.
   bool is_commit_at_risk() const;
   // It has been suspected for long enough to prepare for its eviction.

@@ -169,12 +169,10 @@ void LogDriver::find_committed(const ClusterSnapshot& cluster) {
   holders_.clear();
   damaged_holders_.clear();
   retrievers_.clear();
-  is_missing_ = false;
   if (!cluster.record.commit) return;
   const Shard& committed = cluster.record.commit->log(log_);
   if (committed.manifest == Hash()) return;
   const std::vector<MachineId>& whole = cluster.replicas.holders(committed.manifest);
-  is_missing_ = !cluster.replicas.can_be_had(committed);
   committed_head_ = committed.manifest;
   if (whole.empty())
     damaged_holders_ = retrievers_ = cluster.replicas.sources().retrievers(committed, replicas_);

@@ -34,7 +34,6 @@ class LogDriver {
 
   const std::vector<MachineId>& replicas() const { return replicas_; }
   const std::vector<MachineId>& damaged_holders() const { return damaged_holders_; }
-  bool is_missing() const { return is_missing_; }  // the commit's log cannot be had
   std::optional<OutputAssignment> assignment_of(MachineId machine) const;
 
   // Describes this stripe as a source of pieces for the main log, and lowers `through` to the last
@@ -60,7 +59,6 @@ class LogDriver {
   std::vector<MachineId> damaged_holders_;
   std::vector<MachineId> retrievers_;  // those of them that are to retrieve it as well
   Hash committed_head_;
-  bool is_missing_ = false;
 };
 
 }  // namespace bw

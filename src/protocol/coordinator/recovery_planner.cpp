@@ -150,7 +150,7 @@ std::optional<Record> RecoveryPlanner::plan(const ClusterSnapshot& cluster, Epoc
   const BlockRanges missing =
       find_missing(cluster, replicas, change.kind == Kind::rollback ? everything : lost);
   if (!missing.empty() && !change.origin) {
-    if (!replicas.sources().is_looking() && pause(cluster, missing))
+    if (!replicas.sources().is_looking() && pause(cluster, replicas, missing))
       losses.redo_if_due(cluster, change);
     if (!change.origin) return std::nullopt;
   }
@@ -170,11 +170,16 @@ void RecoveryPlanner::on_record(const Record& before, const Record& after) {
 }
 
 // Returns false, and announces nothing, while some node may still find the replicas on its disk.
-bool RecoveryPlanner::pause(const ClusterSnapshot& cluster, const BlockRanges& missing) {
+bool RecoveryPlanner::pause(const ClusterSnapshot& cluster, const ReplicaMap& replicas,
+                            const BlockRanges& missing) {
   const auto may_find_more = [&](const Heartbeat& one) {
     return one.checking || one.version < cluster.versions.commit;
   };
   if (cluster.is_any_present(may_find_more)) return false;
+  missing_manifests_.clear();
+  for (const Shard* part : cluster.record.commit->parts()) {
+    if (!replicas.can_be_had(*part)) missing_manifests_.insert(part->manifest);
+  }
   if (std::exchange(missing_, missing) != missing)
     host_.note(Event::pause, fmt::format("{} blocks have no live replica", count_blocks(missing)));
   return true;

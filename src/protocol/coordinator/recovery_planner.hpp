@@ -24,16 +24,20 @@ class RecoveryPlanner {
 
   bool is_paused() const { return !missing_.empty(); }
   const BlockRanges& missing() const { return missing_; }  // the blocks that it is paused for
+  // While it is paused: every part of the commit that cannot be had.
+  const std::set<Hash>& missing_manifests() const { return missing_manifests_; }
   // Whether the job is paused because no machine that is left may go on from its commit.
   bool awaits_word() const { return awaits_word_; }
 
  private:
-  bool pause(const ClusterSnapshot& cluster, const BlockRanges& missing);
+  bool pause(const ClusterSnapshot& cluster, const ReplicaMap& replicas,
+             const BlockRanges& missing);
   Placement place_blocks(const ClusterSnapshot& cluster, const EpochChange& change,
                          const BlockRanges& lost, const Burdens& burdens) const;
 
   Host& host_;
   BlockRanges missing_;
+  std::set<Hash> missing_manifests_;
   bool awaits_word_ = false;
 };
 

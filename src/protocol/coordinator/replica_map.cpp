@@ -30,7 +30,13 @@ std::shared_ptr<const Commit> add_holders_to(const std::shared_ptr<const Commit>
   const auto has_grown = [&](const Shard& shard) {
     return !std::ranges::includes(shard.holders, find_in(holders, shard.manifest));
   };
-  if (std::ranges::none_of(commit->shards, has_grown) && !has_grown(commit->output) &&
+  const auto has_two = [&](const Shard* part) {
+    return find_in(holders, part->manifest).size() > 1;
+  };
+  const bool has_got_second_copy = !commit->replicated && commit->round == Round() &&
+                                   std::ranges::all_of(commit->parts(), has_two);
+  if (!has_got_second_copy && std::ranges::none_of(commit->shards, has_grown) &&
+      !has_grown(commit->output) &&
       std::ranges::none_of(commit->stripes, has_grown, &Stripes::value_type::second))
     return commit;
 
@@ -44,6 +50,7 @@ std::shared_ptr<const Commit> add_holders_to(const std::shared_ptr<const Commit>
   std::ranges::for_each(updated->shards, add_holders);
   add_holders(updated->output);
   std::ranges::for_each(updated->stripes, add_holders, &Stripes::value_type::second);
+  updated->replicated = updated->replicated || has_got_second_copy;
   return updated;
 }
 

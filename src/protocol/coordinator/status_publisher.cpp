@@ -13,12 +13,15 @@ namespace {
 constexpr Round last_noted_round(64);
 constexpr std::size_t max_long_callbacks_shown = 8;
 
-// Empty unless some machine's blocks fit neither in its memory nor on its disk.
+// Empty unless some machine's blocks fit neither in its memory nor on its disk. A new generation
+// makes no room, so a heartbeat of the one before counts too.
 std::string why_out_of_room(const ClusterSnapshot& cluster) {
-  for (const auto& [machine, heartbeat] : cluster.heartbeats | std::views::reverse) {
-    const std::string& error = heartbeat.progress.spill_error;
-    if (!error.empty())
-      return fmt::format("{} is out of memory and {}", heartbeat.node.name, error);
+  for (const Member& member : cluster.view.members | std::views::reverse) {
+    const std::optional<Heartbeat>& heartbeat = cluster.detector.of(member).heartbeat;
+    if (member.alive && heartbeat && heartbeat->incarnation == member.worker_group.incarnation &&
+        !heartbeat->progress.spill_error.empty())
+      return fmt::format("{} is out of memory and {}", member.node.name,
+                         heartbeat->progress.spill_error);
   }
   return "";
 }
@@ -71,7 +74,7 @@ void StatusPublisher::publish(const ClusterSnapshot& cluster, const Situation& s
                            ? can_save(cluster) || !cluster.total
                            : situation.checkpoints.checkpoint().stage != Checkpoint::Stage::never,
              .missing = situation.missing,
-             .missing_logs = situation.missing_logs,
+             .missing_manifests = situation.missing_manifests,
              .redo_in = situation.redo_in,
              .silent = cluster.absences.silent,
              .checkpoints = situation.checkpoints.policy().history(),
@@ -87,7 +90,7 @@ void StatusPublisher::publish(const ClusterSnapshot& cluster, const Situation& s
              .under_way_at = status_.under_way_at};
   if (state == JobState::running || state == JobState::paused)
     status_.under_way_at = status_.written_at;
-  if (situation.missing.empty()) status_.missing_logs.clear();
+  if (situation.missing.empty()) status_.missing_manifests.clear();
   if (state == JobState::running || state == JobState::recovering) {
     status_.waiting_for = standstill_.review(cluster, total, situation.demands);
   } else {

@@ -14,7 +14,7 @@ class StatusPublisher {
   // What the other policies know that the status shows.
   struct Situation {
     const BlockRanges& missing;
-    std::vector<LogId> missing_logs{};
+    std::set<Hash> missing_manifests{};
     std::optional<Seconds> redo_in{};
     std::vector<MachineId> full_stores;
     const CheckpointDriver& checkpoints;

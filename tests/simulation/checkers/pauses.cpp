@@ -2,7 +2,7 @@
 // It may also pause while there is no room for its input, its blocks or its result.
 // Promise 2: one failed machine is never enough for that.
 // Promises 29 and 7: a job waits for a second machine before it loads input that is not
-// re-readable, and never afterwards.
+// re-readable, runs no round until two have saved that, and never waits for one afterwards.
 
 #include "checkers/checker.hpp"
 #include "protocol/launches.hpp"
@@ -16,11 +16,20 @@ class Pauses : public Checker {
 
  private:
   void on_record(const Record* /*before*/, const Record& after) override {
+    if (!after.commit || !after.commit->replicated) unsaved_in_ = after.view->epoch;
+    if (after.commit && after.commit->replicated) saved_in_.insert(after.view->rolled_back);
     if (began_in_ || !after.view->started()) return;
     began_in_ = after.view->epoch;
     expect(truth_.job.plan.rereadable || world_.settings.may_begin_alone() ||
                after.view->count_alive() > 1,
            "the job begins on one machine, with input that it cannot read again");
+  }
+
+  void on_call(const WorkerProcess& worker, const Call& call) override {
+    expect(truth_.job.plan.rereadable || world_.settings.may_begin_alone() ||
+               call.block.round() == Round() || saved_in_.contains(worker.view()->rolled_back),
+           "block {} runs a round before its input is saved on two machines",
+           call.block.id().value);
   }
 
   void on_status(const CoordinatorStatus& coordinator_status) override {
@@ -30,8 +39,8 @@ class Pauses : public Checker {
            "the job is paused without a fault");
     if (coordinator_status.awaits_second_store) {
       expect(!truth_.job.plan.rereadable, "the job waits to save input that it can read again");
-      expect(!began_in_ || coordinator_status.epoch < *began_in_,
-             "the job waits for a second store after it has begun");
+      expect(coordinator_status.epoch <= unsaved_in_,
+             "the job waits for a second store after it has saved its input");
       return;
     }
     if (coordinator_status.awaits_word) {
@@ -182,6 +191,8 @@ class Pauses : public Checker {
   }
 
   std::optional<Epoch> began_in_;
+  Epoch unsaved_in_;          // the last in which there was no commit with two replicas
+  std::set<Epoch> saved_in_;  // the rollbacks after which there has been one
 };
 
 }  // namespace

@@ -45,5 +45,31 @@ TEST(Joining, AJobThatWaitsForALateSecondMachineBeginsWhenItComes) {
   }
 }
 
+// The checker of pauses sees that no round runs meanwhile.
+TEST(Joining, ALoneSurvivorSavesItsInputAndWaitsForASecondMachine) {
+  struct Loads : Observer {
+    explicit Loads(World& world) : world(world) { world.add_observer(*this); }
+    void on_call(const WorkerProcess& /*worker*/, const Call& call) override {
+      if (call.kind == Call::Kind::load) last_at = world.now();
+    }
+    World& world;
+    Time last_at{};
+  };
+  for (std::uint64_t seed = 1; seed <= 20; ++seed) {
+    Scenario scenario{.seed = seed,
+                      .job = {.seed = seed, .grid = {.blocks = 4}, .rereadable = false}};
+    scenario.hardware.workers_by_machine = {1, 1};
+    scenario.settings.machines = 2;
+    scenario.job_time = 10s;
+    scenario.faults = {{.kind = "empty-disk", .wait = 1s, .trigger = "start", .machine = seed % 2},
+                       {.kind = "fail-silent", .wait = 10s, .machine = 1 - seed % 2, .lasts = 1s}};
+    sim::Run run(scenario, false);
+    Loads loads(run.world());  // NOLINT(misc-const-correctness): the world changes it
+    const RunResult outcome = run.finish();
+    EXPECT_FALSE(outcome.violation) << seed << ": " << outcome.violation->text;
+    EXPECT_LT(loads.last_at, 10s) << seed << ": the survivor's restart has cost the input";
+  }
+}
+
 }  // namespace
 }  // namespace bw::sim

@@ -121,15 +121,12 @@ TEST(OutputDriver, GivesAJobWithoutOutputsReplicasOnlyAtItsEnd) {
   EXPECT_EQ(driver.assignments_of(MachineId(1)).at(main_log).through, every_round);
 }
 
-TEST(OutputDriver, KnowsWhenNoLiveMachineHasTheCommittedLog) {
+TEST(OutputDriver, KnowsWhichLiveMachinesHaveTheCommittedLog) {
   TestCluster c;
   commit_output_on(c, {1, 2});
   c.kill({1});
-  EXPECT_TRUE(updated(c).missing_logs().empty());
   EXPECT_EQ(updated(c).assignments_of(MachineId(3)).at(main_log).committed_on,
             std::vector{c.node(2).address});
-  c.kill({2});
-  EXPECT_EQ(updated(c).missing_logs(), std::vector{main_log});
 }
 
 TEST(OutputDriver, CountsOnlyMachinesThatHaveSyncedExactlyThatRound) {
