@@ -192,20 +192,24 @@ def lose_one_of_two_machines_while_loading(jobs, start_node):
     wait_until(lambda: "running, round 0" in ash.stderr, "the job to begin")
     birch.kill()
     probe.set("repaired")
-    return ash
+    return probe, ash
 
 
 def test_a_job_says_so_if_it_loads_one_off_input_again(jobs, start_node):
-    ash = lose_one_of_two_machines_while_loading(jobs, start_node)
+    _, ash = lose_one_of_two_machines_while_loading(jobs, start_node)
     wait_until(lambda: "recovery 1" in ash.stderr, "the recovery")
     assert "not re-readable" in ash.stderr
 
 
-@pytest.mark.known_issue("a-lone-survivor-runs-on-input-with-no-second-copy")
 def test_a_lone_survivor_runs_no_round_on_unsaved_input(jobs, start_node):
-    ash = lose_one_of_two_machines_while_loading(jobs, start_node)
+    probe, ash = lose_one_of_two_machines_while_loading(jobs, start_node)
     status = ash.wait_for(lambda status: status["round"] > 0 or "reason" in status)
     assert status["round"] == 0, "rounds ran on input that only one machine has"
+    probe.clear("repaired")  # the input cannot be loaded again
+    probe.clear("slow")
+    ash.kill()
+    nodes = {name: start_node(name, probe.command("--json"), machines=2) for name in ("ash", "cedar")}
+    assert set(answers(nodes).values()) == {None, probe.answer()}
 
 
 def test_a_rehearsed_death_strikes_a_machine_that_has_no_blocks(jobs, start_node):

@@ -1,0 +1,45 @@
+#include "launcher/own_finish.hpp"
+
+#include <blockwork/detail/publisher_role.hpp>
+
+#include "job/ledger_client.hpp"
+#include "protocol/publishing/finish_log.hpp"
+#include "storage/ledger/registers.hpp"
+
+namespace bw {
+namespace {
+
+void begin_finish(const PreparedJob& job, const Record& record) {
+  const std::unique_ptr<Registers> registers =
+      storage::open_registers(job.setup.ledger, job.file.node->share_with);
+  RoleLease::Answer answer{};
+  wait_for_ledger(
+      [&] {
+        answer = try_to_begin_finish(*registers, record, job.was_resumed_after_end);
+        return answer != RoleLease::Answer::unanswered;
+      },
+      [&] {
+        throw JobFailed("stopped by a signal while waiting for the ledger; continue with: " +
+                        job.resume_command());
+      });
+  if (answer == RoleLease::Answer::yes) return;
+  throw JobFailed(
+      "a machine fell silent in `finish`, and the result that has been computed since may differ. "
+      "If that machine wakes, it may overwrite what `finish` writes here. Once it is surely "
+      "stopped, continue with: " +
+      job.resume_command());
+}
+
+}  // namespace
+
+void guard_own_finish(const PreparedJob& job, const Record& record) {
+  detail::PublisherRole& role = detail::publisher_role().value();
+  role.run_unhurried = [&job, &record, confirm = role.confirm,
+                        run = role.run_unhurried](const std::function<void()>& finish) {
+    confirm();  // so that a result which is withdrawn already is not entered
+    begin_finish(job, record);
+    run(finish);
+  };
+}
+
+}  // namespace bw

@@ -1,0 +1,12 @@
+#pragma once
+
+#include "launcher/prepared_job.hpp"
+
+namespace bw {
+
+// Call it while a holder on separate machines gives the program its result. The program's `finish`
+// then begins only if the ledger allows that (protocol/publishing/finish_log.hpp), and otherwise
+// JobFailed is thrown in its place.
+void guard_own_finish(const PreparedJob& job, const Record& record);
+
+}  // namespace bw
