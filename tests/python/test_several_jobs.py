@@ -204,10 +204,11 @@ def test_a_resume_under_slurm_between_jobs_leaves_their_outputs_alone(slurm):  #
     assert (slurm.dir / "anomaly.zarr").stat().st_mtime_ns == written_at
 
 
-def start_nodes(jobs, names):
+def start_nodes(jobs, names, machines=None):
+    count = str(machines or len(names))
     folder = jobs.folder
     assert (folder / "secret").exists() or blockwork("secret", folder / "secret").returncode == 0
-    return [jobs.spawn([BLOCKWORK, "node", "--name", name, "--listen", "127.0.0.1", "--machines", str(len(names)),
+    return [jobs.spawn([BLOCKWORK, "node", "--name", name, "--listen", "127.0.0.1", "--machines", count,
                         "--processes", "1", "--store", folder / name, "--secret", folder / "secret", "--ledger",
                         folder / "ledger", "--jobs-dir", folder / "jobs", "--", sys.executable, "analysis.py"],
                        folder / name, cwd=folder) for name in names]
@@ -388,12 +389,13 @@ print(len({len(bw.census(files, min_cells=1)) for files in ("??.nc", "all.nc")})
     assert [node.stderr.count("cells on a rectilinear grid") for node in nodes] == [3, 3]
 
 
-def test_a_death_between_two_jobs_does_not_leave_the_second_waiting_for_a_store(jobs):
-    (jobs.folder / "analysis.py").write_text("""
+@pytest.mark.parametrize("rereadable", [True, False])
+def test_after_a_death_between_two_jobs_only_one_off_input_waits_for_a_store(jobs, rereadable):
+    (jobs.folder / "analysis.py").write_text(f"rereadable = {rereadable}" + """
 import os, pathlib, time, blockwork as bw
 for _ in range(2):
     job = bw.Job(blocks=2)
-    job.load(lambda: 1)
+    job.load(lambda: 1, rereadable=rereadable)
     total = job.merge(int, lambda a, b: a + b)
     total = job.run().get(total)
     while not os.path.exists("go"):
@@ -406,6 +408,9 @@ print(total)
     victim, survivor = sorted(nodes, key=lambda node: pid in node.processes())
     victim.kill()
     (jobs.folder / "go").touch()
+    if not rereadable:
+        wait_until(lambda: "not re-readable" in survivor.stderr, "the second job to pause")
+        start_nodes(jobs, victim.dir.name, machines=2)
     assert survivor.wait() == 0 and survivor.stdout == "2\n", survivor.stderr
 
 

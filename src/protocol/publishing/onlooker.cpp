@@ -23,12 +23,18 @@ std::optional<Bytes> Onlooker::sign_of_holders(Registers& registers, RunId run) 
   return registers.glance(name_of_presence(run));
 }
 
-void Onlooker::leave_word_of_failure(Registers& registers, RunId run, Epoch epoch) {
-  registers.overwrite(name_of_failure(run, epoch), to_bytes(epoch));
+void Onlooker::leave_word_of_failure(Registers& registers, RunId run, Epoch epoch,
+                                     std::uint64_t process) {
+  registers.overwrite(name_of_failure(run, epoch), to_bytes(process));
 }
 
 bool Onlooker::has_holder_failed() const {
-  return registers_.glance(name_of_failure(run_, epoch_)) == to_bytes(epoch_);
+  const std::optional<Bytes> word = registers_.glance(name_of_failure(run_, epoch_));
+  return word && !word->empty() && word != earlier_failure_;
+}
+
+void Onlooker::overlook_earlier_failure() {
+  earlier_failure_ = registers_.glance(name_of_failure(run_, epoch_));
 }
 
 Onlooker::Status Onlooker::look(Time now) {

@@ -26,8 +26,13 @@ class Onlooker {
 
   // For a holder that leaves with an error of its own. Its result is not lost, and another machine
   // that computed it again would most likely meet the same error.
-  static void leave_word_of_failure(Registers& registers, RunId run, Epoch epoch);
+  // `process` is a random number.
+  static void leave_word_of_failure(Registers& registers, RunId run, Epoch epoch,
+                                    std::uint64_t process);
   bool has_holder_failed() const;
+  // For a machine that was started after the job had ended. An error that came before that, such
+  // as a full disk, may have been mended.
+  void overlook_earlier_failure();
 
   // Reads the ledger once. A publication after a later start of the job counts too.
   Status look(Time now);
@@ -54,6 +59,7 @@ class Onlooker {
   std::optional<RoleLease::Entry> publication_;
   bool has_waited_ = false;
   Bytes sign_of_life_;
+  std::optional<Bytes> earlier_failure_;
   Duration silent_for_{};
   Duration surely_silent_for_{};  // the part of that in which the ledger answered
   bool was_answered_ = false;

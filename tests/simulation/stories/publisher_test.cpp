@@ -195,9 +195,14 @@ TEST(Publishing, AHolderIsNotGivenUpOnForTheSilenceOfTheLedger) {
 TEST(Publishing, TheWordOfAHolderThatFailedIsAboutItsOwnResult) {
   FakeRegisters registers;
   EXPECT_FALSE(Onlooker(RunId(), Epoch(2), registers).has_holder_failed());
-  Onlooker::leave_word_of_failure(registers, RunId(), Epoch(2));
+  Onlooker::leave_word_of_failure(registers, RunId(), Epoch(2), 1);
   EXPECT_TRUE(Onlooker(RunId(), Epoch(2), registers).has_holder_failed());
   EXPECT_FALSE(Onlooker(RunId(), Epoch(4), registers).has_holder_failed());
+  Onlooker later(RunId(), Epoch(2), registers);
+  later.overlook_earlier_failure();
+  EXPECT_FALSE(later.has_holder_failed());
+  Onlooker::leave_word_of_failure(registers, RunId(), Epoch(2), 2);
+  EXPECT_TRUE(later.has_holder_failed());
 }
 
 TEST(Publishing, ASlowFinishKeepsItsRole) {
