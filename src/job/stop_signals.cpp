@@ -1,5 +1,6 @@
 #include "job/stop_signals.hpp"
 
+#include <poll.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -11,7 +12,6 @@
 #include <mutex>
 #include <optional>
 #include <tuple>
-#include <utility>
 
 #include "runtime/descendants.hpp"
 
@@ -32,6 +32,13 @@ std::chrono::nanoseconds grace_left() {
   return first_signal_at.load() + grace_of_notice.load() - SteadyClock::now();
 }
 
+void say_last_words(int signal);
+void start_countdown_if_fatal(int signal);
+
+bool would_kill(const struct sigaction& action) {
+  return action.sa_handler == SIG_DFL || action.sa_handler == say_last_words;
+}
+
 void count_in(std::atomic<int>& count, int signal) {
   if (StopSignals::count() == 0) first_signal_at = SteadyClock::now();
   if (signal == SIGINT) is_interrupted = true;
@@ -48,6 +55,7 @@ bool is_echo_from_parent() {
 void count_signal(int signal, siginfo_t* about, void* /*context*/) {
   if (signal == SIGINT && about->si_pid == getppid() && is_echo_from_parent()) return;
   count_in(about->si_pid == getppid() ? count_from_parent : count_from_others, signal);
+  start_countdown_if_fatal(signal);
 }
 
 // A handler that stays for as long as it has users.
@@ -65,12 +73,17 @@ struct Handler {
     // If both are pending, SIGTERM must not overtake SIGINT, or the two would count as impatience.
     sigaddset(&action.sa_mask, SIGTERM);
     sigaction(signal, nullptr, &before);
-    const bool is_the_programs = signal == SIGUSR1 && before.sa_handler != SIG_DFL;
+    const bool is_the_programs = signal == SIGUSR1 && !would_kill(before);
     if (!is_the_programs) sigaction(signal, &action, nullptr);
   }
 
   void release() {
-    if (--users == 0) sigaction(signal, &before, nullptr);
+    if (--users > 0) return;
+    if (handle == count_signal && StopSignals::count() > 0 && would_kill(before)) {
+      before.sa_handler = say_last_words;
+      before.sa_flags = SA_RESTART;
+    }
+    sigaction(signal, &before, nullptr);
   }
 };
 
@@ -83,23 +96,102 @@ Handler on_broken_pipe{SIGPIPE, [](int, siginfo_t*, void*) {}};
 
 // The kernel and Go's runtime send it too, but not by kill().
 Handler on_quiet_stop{SIGURG, [](int, siginfo_t* about, void*) {
-                        if (about->si_code == SI_USER) count_in(count_from_others, SIGTERM);
+                        if (about->si_code != SI_USER) return;
+                        count_in(count_from_others, SIGTERM);
+                        start_countdown_if_fatal(SIGTERM);
                       }};
 
-std::array<char, 8192> last_line;
-std::size_t last_line_size = 0;
+// A handler may read this while another thread writes it, so it never allocates.
+struct FixedText {
+  std::array<char, 8192> text{};
+  std::size_t size = 0;
+
+  void assign(const std::string& other) { size = other.copy(text.data(), text.size()); }
+
+  // A pipe that nobody empties must not keep the process alive.
+  void write_to(int file) const {
+    constexpr int patience_ms = 100;
+    pollfd room{.fd = file, .events = POLLOUT, .revents = 0};
+    if (size > 0 && poll(&room, 1, patience_ms) > 0) std::ignore = write(file, text.data(), size);
+  }
+};
+
+struct FixedFarewell {
+  FixedText message;
+  FixedText standard_output;
+  int exit_status = 0;
+};
+
+std::array<FixedFarewell, 2> farewells;  // one is in force while the other is written
+std::atomic<std::size_t> farewell_in_force = 0;
 LaunchProcesses last_launch;
-std::atomic<pid_t> speaker = 0;        // a forked child is not, and neither is anybody afterwards
+std::atomic<pid_t> speaker = 0;        // a forked child is not
 std::atomic<bool> has_launch = false;  // whether a LastWords lives; the handler may outlive it
 
-std::optional<timer_t> end_of_grace;  // sends SIGTERM again
+// However short the grace, a process gets this long to end in the ordinary way.
+constexpr std::chrono::nanoseconds min_time_to_exit = std::chrono::seconds(1);
+std::atomic<std::chrono::nanoseconds> time_to_exit;
+std::optional<timer_t> countdown;  // to end_process()
+std::atomic<bool> is_counting_down = false;
+std::atomic<bool> had_fatal_signal = false;
 
-bool put_off_until_end_of_grace() {
-  count_in(count_from_others, SIGTERM);
-  const std::int64_t left_ns = grace_left().count();
+void set_farewell(const Farewell& farewell) {
+  FixedFarewell& next = farewells.at(1 - farewell_in_force);
+  next.message.assign("blockwork: " + farewell.message + "\n");
+  next.standard_output.assign(farewell.json.empty() ? "" : farewell.json + "\n");
+  next.exit_status = farewell.exit_status;
+  farewell_in_force = 1 - farewell_in_force;
+}
+
+[[noreturn]] void end_process(int /*signal*/) {
+  const FixedFarewell& farewell = farewells[farewell_in_force];
+  farewell.message.write_to(STDERR_FILENO);
+  if (has_launch) {
+    farewell.standard_output.write_to(STDOUT_FILENO);
+    end_launch_from_handler(last_launch);
+  }
+  _exit(farewell.exit_status);
+}
+
+void start_countdown() {
+  had_fatal_signal = true;
+  if (getpid() != speaker || !countdown || is_counting_down.exchange(true)) return;
+  const std::chrono::nanoseconds left =
+      first_signal_at.load() + time_to_exit.load() - SteadyClock::now();
+  const std::int64_t left_ns = std::max(left, min_time_to_exit).count();
   const itimerspec when{.it_interval = {},
                         .it_value = {left_ns / 1'000'000'000, left_ns % 1'000'000'000}};
-  return left_ns > 0 && timer_settime(*end_of_grace, 0, &when, nullptr) == 0;
+  timer_settime(*countdown, 0, &when, nullptr);
+}
+
+void stop_countdown() {
+  const itimerspec never{};
+  if (getpid() == speaker && countdown) timer_settime(*countdown, 0, &never, nullptr);
+  is_counting_down = false;
+}
+
+void start_countdown_if_fatal(int signal) {
+  for (const Handler* handler : {&on_interrupt, &on_terminate, &on_notice}) {
+    if (handler->signal == signal && would_kill(handler->before)) had_fatal_signal = true;
+  }
+  if (had_fatal_signal && has_launch) start_countdown();
+}
+
+// The timer has a signal of its own, since a StopSignals would swallow any of the three.
+void become_speaker() {
+  if (speaker == getpid()) return;
+  set_farewell({"stopped by a signal"});
+  sigevent event{};
+  event.sigev_notify = SIGEV_SIGNAL;
+  event.sigev_signo = SIGRTMAX - 3;
+  struct sigaction action {};
+  action.sa_handler = end_process;
+  sigfillset(&action.sa_mask);
+  sigaction(event.sigev_signo, &action, nullptr);
+  countdown.reset();
+  if (timer_t timer{}; timer_create(CLOCK_MONOTONIC, &event, &timer) == 0) countdown = timer;
+  is_counting_down = has_launch = false;
+  speaker = getpid();
 }
 
 void say_last_words(int signal) {
@@ -108,14 +200,14 @@ void say_last_words(int signal) {
     raise(signal);
     return;
   }
-  if (signal == SIGTERM && has_launch && end_of_grace && put_off_until_end_of_grace()) return;
-  std::ignore = write(STDERR_FILENO, last_line.data(), last_line_size);
-  if (has_launch) end_launch_from_handler(last_launch);
-  _exit(1);
+  const bool has_time = !has_launch || grace_of_notice.load().count() > 0;
+  if (signal == SIGINT || !has_time || !countdown) end_process(signal);
+  count_in(count_from_others, signal);
+  start_countdown();
 }
 
 void replace_handler(void (*old_one)(int), void (*new_one)(int)) {
-  for (const int signal : {SIGINT, SIGTERM}) {
+  for (const int signal : {SIGINT, SIGTERM, SIGUSR1}) {
     struct sigaction present {};
     if (sigaction(signal, nullptr, &present) == 0 && present.sa_handler == old_one)
       std::signal(signal, new_one);
@@ -123,43 +215,39 @@ void replace_handler(void (*old_one)(int), void (*new_one)(int)) {
 }
 
 void take_back_last_words() {
-  speaker = 0;
+  stop_countdown();
+  set_farewell({"stopped by a signal"});
   replace_handler(say_last_words, SIG_DFL);
 }
 
 }  // namespace
 
-LastWords::LastWords(const std::string& resume_command, const LaunchProcesses& launch,
-                     std::chrono::nanoseconds grace) {
+LastWords::LastWords(const Farewell& farewell, const LaunchProcesses& launch, Grace grace) {
   const std::lock_guard lock(handlers_mutex);
-  is_first_ = speaker != getpid() || !has_launch;
+  become_speaker();
+  is_first_ = !has_launch;
   if (!is_first_) return;
-  const std::string line =
-      "blockwork: stopped by a signal; continue with: " + resume_command + "\n";
-  last_line_size = line.copy(last_line.data(), last_line.size());
+  set_farewell(farewell);
   last_launch = launch;
-  grace_of_notice = grace;
-  sigevent again{};
-  again.sigev_notify = SIGEV_SIGNAL;
-  again.sigev_signo = SIGTERM;
-  if (timer_t timer{}; grace.count() > 0 && timer_create(CLOCK_MONOTONIC, &again, &timer) == 0)
-    end_of_grace = timer;
+  grace_of_notice = grace.to_work;
+  time_to_exit = grace.to_exit;
   has_launch = true;
-  speaker = getpid();
   replace_handler(SIG_DFL, say_last_words);
+  if (had_fatal_signal) start_countdown();
 }
 
 LastWords::~LastWords() {
   const std::lock_guard lock(handlers_mutex);
   if (!is_first_) return;
   has_launch = false;
-  grace_of_notice = std::chrono::nanoseconds();
-  if (end_of_grace) timer_delete(*std::exchange(end_of_grace, std::nullopt));
+  grace_of_notice = time_to_exit = std::chrono::nanoseconds();
+  stop_countdown();
   if (StopSignals::count() == 0) take_back_last_words();
 }
 
-void LastWords::keep_to_grace() const {
-  if (is_first_ && end_of_grace && StopSignals::is_notice()) put_off_until_end_of_grace();
+void LastWords::change_to(const Farewell& farewell) const {
+  const std::lock_guard lock(handlers_mutex);
+  if (is_first_) set_farewell(farewell);
 }
 
 StopSignals::StopSignals(Sigint sigint) : sigint_(sigint) {
@@ -172,6 +260,7 @@ StopSignals::StopSignals(Sigint sigint) : sigint_(sigint) {
 
 StopSignals::~StopSignals() {
   const std::lock_guard lock(handlers_mutex);
+  if (count() > 0) become_speaker();
   if (sigint_ == Sigint::count) on_interrupt.release();
   on_terminate.release();
   on_notice.release();
@@ -190,6 +279,10 @@ QuietStopSignal::~QuietStopSignal() {
 
 int StopSignals::count() { return std::max<int>(count_from_parent, count_from_others); }
 
+std::optional<SteadyClock::time_point> StopSignals::first_at() {
+  return count() > 0 ? std::optional(first_signal_at.load()) : std::nullopt;
+}
+
 bool StopSignals::is_notice() { return count() > 0 && !is_interrupted; }
 
 bool StopSignals::must_stop() { return count() > 0 && grace_left().count() <= 0; }
@@ -198,7 +291,7 @@ void StopSignals::forget() {
   const std::lock_guard lock(handlers_mutex);
   if (on_terminate.users > 0) return;
   count_from_parent = count_from_others = 0;
-  is_interrupted = false;
+  is_interrupted = had_fatal_signal = false;
   if (!has_launch) take_back_last_words();
 }
 

@@ -2,15 +2,20 @@
 
 #include <chrono>
 #include <cstdint>
+#include <optional>
 #include <string>
 
 namespace bw {
 
 struct LaunchProcesses;
 
-// Counts SIGINT and SIGTERM for as long as any of these lives, on whichever thread, and then puts
-// the caller's handlers back. Only a person's impatience counts twice: a scheduler may send SIGTERM
-// by several routes at once.
+// Counts SIGINT, SIGTERM and SIGUSR1 for as long as any of these lives, on whichever thread, and
+// then puts the caller's handlers back. Only a person's impatience counts twice: a scheduler may
+// send SIGTERM by several routes at once.
+//
+// Once a stop has been asked for, the error that names the resuming command has yet to be printed.
+// So until forget(), a further notice that would have killed the process leaves it a second for
+// that.
 //
 // SIGPIPE is ignored meanwhile, and for good once a stop has been asked for: the same Ctrl-C ends
 // the `tee` that the job prints to, and the job has yet to save and to exit with its own status.
@@ -27,6 +32,7 @@ class StopSignals {
 
   // The count outlives these objects, so that a program that was asked to stop begins no other job.
   static int count();
+  static std::optional<std::chrono::steady_clock::time_point> first_at();
   // Whether a stop has been asked for, and only as a scheduler does it, with no Ctrl-C.
   static bool is_notice();
   // As count() > 0, except during the grace that a LastWords gives to a notice.
@@ -49,24 +55,36 @@ class QuietStopSignal {
   ~QuietStopSignal();
 };
 
+// What a process prints, and its exit status, if a signal ends it without unwinding its stack.
+struct Farewell {
+  std::string message;
+  std::string json{};  // a line for standard output, if any
+  int exit_status = 1;
+};
+
+// Both are counted from the first signal.
+struct Grace {
+  // For this long a notice lets the work go on. The other machines may need this one to publish the
+  // result, and may have had notice too.
+  std::chrono::nanoseconds to_work{};
+  // After this long the process ends, whatever it is waiting for.
+  std::chrono::nanoseconds to_exit{};
+};
+
 // For work that can be cut short anywhere, and that nothing else can interrupt. While it lives, a
-// SIGINT or SIGTERM that would have killed the process names that command, ends the launch's
-// processes and exits with 1 instead. Of several at once, the first counts.
+// signal to stop that would have killed the process prints the farewell, ends the launch's
+// processes and exits instead. Of several at once, the first counts.
 //
-// With a `grace`, SIGTERM does so only once that is over. The other machines may need this one to
-// publish the result, and may have had notice too.
-//
-// Once a stop has been asked for, the handler stays until StopSignals::forget(), since the error
-// that names the command has yet to be printed.
+// That happens at once, unless a StopSignals counts the signal, or it is a notice and there is time
+// `to_work`. Then it happens at `to_exit`, if this still lives. A program that has its own handler
+// for the signal, as Python has for SIGINT, is never ended.
 class LastWords {
  public:
-  LastWords(const std::string& resume_command, const LaunchProcesses& launch,
-            std::chrono::nanoseconds grace = {});
+  LastWords(const Farewell& farewell, const LaunchProcesses& launch, Grace grace);
   LastWords(const LastWords&) = delete;
   ~LastWords();
 
-  // Call it once other handlers are gone, which may have counted a notice.
-  void keep_to_grace() const;
+  void change_to(const Farewell& farewell) const;
 
  private:
   bool is_first_ = false;

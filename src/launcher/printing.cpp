@@ -24,6 +24,16 @@ void print(const Json& outcome) {
   std::fflush(stdout);
 }
 
+Json json_of_departure() {
+  return {{"state", "left"}, {"seconds", in_thousandths(seconds_since_process_start())}};
+}
+
+Json json_of_failure(std::string_view reason) {
+  return {{"state", "failed"},
+          {"reason", reason},
+          {"seconds", in_thousandths(seconds_since_process_start())}};
+}
+
 Json json_of(const MergeStats& merge) {
   return {{"schedule", merge.schedule},
           {"auto", merge.automatic},
@@ -80,14 +90,10 @@ void print_delivery_elsewhere(std::string_view machine) {
          {"seconds", in_thousandths(seconds_since_process_start())}});
 }
 
-void print_departure() {
-  print({{"state", "left"}, {"seconds", in_thousandths(seconds_since_process_start())}});
-}
+void print_departure() { print(json_of_departure()); }
+void print_failure(std::string_view reason) { print(json_of_failure(reason)); }
 
-void print_failure(std::string_view reason) {
-  print({{"state", "failed"},
-         {"reason", reason},
-         {"seconds", in_thousandths(seconds_since_process_start())}});
-}
+std::string departure_as_json() { return text_of(json_of_departure()); }
+std::string failure_as_json(std::string_view reason) { return text_of(json_of_failure(reason)); }
 
 }  // namespace bw

@@ -8,6 +8,8 @@
 namespace bw {
 
 std::string outcome_as_json(const Result& result);
+std::string departure_as_json();
+std::string failure_as_json(std::string_view reason);
 
 // The lines that --json prints.
 void print_outcome(const Result& result);

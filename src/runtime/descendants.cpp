@@ -66,10 +66,10 @@ void on_child_ended(int /*signal*/) { raise(SIGKILL); }
 // A batch system sends SIGTERM to the whole job, and a worker lives on to save its blocks. But the
 // signal ends its children, and what a callback then makes of their unfinished work must not be
 // saved. A child may have had the signal first, and may even have been reaped.
-void on_sigterm(int /*signal*/) {
+void on_sigterm(int signal) {
   if (getpid() != this_worker) {  // a child that has not reached after_fork_in_child yet
-    std::signal(SIGTERM, SIG_DFL);
-    kill(getpid(), SIGTERM);
+    std::signal(signal, SIG_DFL);
+    kill(getpid(), signal);
     return;
   }
   const int saved_errno = errno;
@@ -80,14 +80,13 @@ void on_sigterm(int /*signal*/) {
   errno = saved_errno;
 }
 
-void restore_default(int signal, void (*handler)(int)) {
-  struct sigaction present {};
-  if (sigaction(signal, nullptr, &present) == 0 && present.sa_handler == handler)
-    std::signal(signal, SIG_DFL);
+void restore_default(int signal, SignalHandler handler) {
+  if (handler_of(signal) == handler) std::signal(signal, SIG_DFL);
 }
 
 void after_fork_in_child() {
   restore_default(SIGTERM, on_sigterm);
+  restore_default(SIGUSR1, on_sigterm);
   restore_default(SIGCHLD, on_child_ended);
   // This covers a launcher that is killed too. It follows the thread that forks, so only the main
   // thread will do.
@@ -218,9 +217,17 @@ void end_marked(std::uint64_t tag, Among among) {
     std::this_thread::sleep_for(Timeouts::lock_poll);
 }
 
+SignalHandler handler_of(int signal) {
+  struct sigaction present {};
+  sigaction(signal, nullptr, &present);
+  return present.sa_handler;
+}
+
 void take_charge_of_descendants(std::uint64_t tag) {
   this_worker = getpid();
   mark_with_descendants(tag, this_worker);
+  // The node takes SIGUSR1 for SIGTERM, unless the program has its own use for it.
+  if (handler_of(SIGUSR1) == handler_of(SIGTERM)) std::signal(SIGUSR1, on_sigterm);
   // Unlike an ignored signal, a handler does not pass to another program.
   std::signal(SIGTERM, on_sigterm);
   pthread_atfork([] { forking_thread = thread_id(); }, nullptr, after_fork_in_child);

@@ -34,6 +34,9 @@ void kill_marked(std::uint64_t tag);
 // dead. It gives up on one that waits for storage which does not answer.
 void end_marked(std::uint64_t tag, Among among = Among::all);
 
+using SignalHandler = void (*)(int);
+SignalHandler handler_of(int signal);
+
 // Every worker calls this first. `tag` is a random number that the workers of one launch share.
 void take_charge_of_descendants(std::uint64_t tag);
 

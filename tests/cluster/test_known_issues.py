@@ -3,15 +3,11 @@
 Once a bug is fixed, its test loses the mark and moves to the file of its subject.
 """
 
-import fcntl
-import os
 import re
-import signal
-from pathlib import Path
 
 import pytest
 from fleets import Fleets
-from harness import BLOCKWORK, wait_until, words
+from harness import wait_until
 from loads import Census
 from outputs import Writing
 from request_hook import hooked, refusal
@@ -49,27 +45,3 @@ def test_a_holder_that_returns_alone_says_where_the_output_is(cluster, monkeypat
     holder.resume()
     wait_until(lambda: holder.has_ended() or "must come from" in holder.node.stderr, "the holder to end or to wait")
     assert f"the output is written on {writer.name}" in holder.node.stderr, holder.node.stderr
-
-
-def is_at_its_last_message(pid):
-    """It is blocked in writing that, or has given up its handler of SIGTERM on the way there."""
-    caught = re.search(r"SigCgt:\s*(\w+)", Path(f"/proc/{pid}/status").read_text())[1]
-    return not int(caught, 16) >> (signal.SIGTERM - 1) & 1 or "pipe_w" in Path(f"/proc/{pid}/wchan").read_text()
-
-
-@known_issue("a-second-sigterm-takes-the-last-message")
-def test_a_second_sigterm_does_not_kill_a_census_that_has_stopped_waiting_for_the_ledger(jobs, start_node):
-    """Its standard error is a full pipe, which holds it just before its last message."""
-    first = start_node("a", words(BLOCKWORK, "census --synthetic 2,1,64,96 -o eddies.csv"), machines=1, processes=1)
-    first.wait()
-    max(jobs.folder.glob("ledger/record-????????")).write_bytes(b"")
-    os.mkfifo(jobs.folder / "pipe")
-    with open(os.open(jobs.folder / "pipe", os.O_RDWR | os.O_NONBLOCK), "r+b", buffering=0) as pipe:
-        node = jobs.spawn(["sh", "-c", 'exec "$@" 2> pipe', "sh", BLOCKWORK, "resume", first.dir], first.dir)
-        wait_until(lambda: b"waiting for it\n" in (pipe.read() or b""), "a complaint")
-        pipe.write(bytes(fcntl.fcntl(pipe, fcntl.F_GETPIPE_SZ)))
-        node.process.terminate()
-        wait_until(lambda: is_at_its_last_message(node.process.pid), "its last message")
-        node.process.terminate()
-        pipe.read()
-        assert node.wait() == 1

@@ -199,11 +199,12 @@ print(len(bw.census(synthetic=(2, 1, 128, 128))) > 0)""")
     assert printed(jobs, *(["resume", one] for one in dirs)) == "True\n"
 
 
-def test_sigterm_while_a_job_is_published_names_the_command_that_resumes(jobs):
+@pytest.mark.parametrize("number", [signal.SIGTERM, signal.SIGUSR1])
+def test_sigterm_while_a_job_is_published_names_the_command_that_resumes(jobs, number):
     write_with_gap(jobs, 'job = bw.Job(blocks=1)\njob.self_contained()\njob.load(lambda: 0)\n'
                          'job.run(finish=lambda _: pause() or print("end"))')
     paused_node(jobs, [launcher := start(jobs)])
-    launcher.process.terminate()
+    launcher.process.send_signal(number)
     wait_until(lambda: not launcher.processes(), "all its processes to end")
     (jobs.folder / "gap").unlink()
     assert printed(jobs, advice_of(launcher)) == "end\n"

@@ -23,7 +23,8 @@ from ._retries import repeated
 from ._stamps import Chunks, Coordinate, Header, coordinates_beside, header_now, noting_chunks, stamp_of
 
 # If a batch system's SIGTERM ended it, its worker would end too, and the job could not save first.
-_START = ("import signal, sys; signal.signal(signal.SIGTERM, signal.SIG_IGN); sys.path[:] = sys.argv[2:]; "
+_START = ("import signal, sys; signal.signal(signal.SIGTERM, signal.SIG_IGN); "
+          "signal.signal(signal.SIGUSR1, signal.SIG_IGN); sys.path[:] = sys.argv[2:]; "
           "from blockwork._reading._reader_process import serve; serve(int(sys.argv[1]))")
 
 

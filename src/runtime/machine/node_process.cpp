@@ -9,6 +9,7 @@
 #include <csignal>
 
 #include "protocol/node.hpp"
+#include "runtime/descendants.hpp"
 #include "runtime/machine/blob_checker.hpp"
 #include "runtime/machine/errand_runner.hpp"
 #include "runtime/machine/event_log.hpp"
@@ -286,7 +287,9 @@ class NodeProcess final : public NodeHost {
 void prepare_process() {
   // A terminal sends SIGINT to every process, but only the launcher decides what to do about it.
   std::signal(SIGINT, SIG_IGN);
-  std::signal(SIGTERM, [](int) { asked_to_stop = 1; });
+  const auto on_notice = [](int) { asked_to_stop = 1; };
+  std::signal(SIGTERM, on_notice);
+  if (handler_of(SIGUSR1) == SIG_DFL) std::signal(SIGUSR1, on_notice);
   std::signal(SIGCHLD, SIG_DFL);
   std::signal(SIGPIPE, SIG_IGN);
   // A file that may not grow should be handled like a full disk, and not kill the node.
