@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Writes journal/bugs/README.md from the pages beside it, and compares them with the known issues."""
+"""Writes journal/bugs/README.md from the pages beside it."""
 import collections
 import pathlib
 import re
@@ -28,7 +28,7 @@ INTRODUCTION = """# The bugs
 There is one page for each bug that was found in c3405da or since: who found it, how it showed, its cause, the fix or
 the attempts that failed, its test, what a reviewer tried against the fix, and the cost. Rank 1 is the worst, by harm
 and by how likely a user is to meet it.
-The open ones are the [known issues](../../docs/known-issues.md). `tools/bug_index.py` writes this page.
+The open ones are the [known issues](../../README.md#known-issues). `tools/bug_index.py` writes this page.
 """
 
 
@@ -49,11 +49,6 @@ def main():
         lines += ["| [{title}]({name}) | {kind} | {rank} | {state} |".format(**bug)
                   for bug in bugs if bug["group"] == group]
     (PAGES / "README.md").write_text("\n".join(lines) + "\n")
-
-    readme = (ROOT / "docs/known-issues.md").read_text()
-    for bug in bugs:
-        if (bug["state"] == "open") != (f"journal/bugs/{bug['name']}" in readme):
-            print(f"{bug['name']} is {bug['state']}, and the known issues disagree")
 
 
 if __name__ == "__main__":

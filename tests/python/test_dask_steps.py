@@ -59,7 +59,7 @@ CALLS = {"compute": lambda data: bw.compute(data, processes=2),
 
 @pytest.mark.parametrize("call", CALLS)
 def test_a_task_that_changes_its_chunk_leaves_other_variables_alone(call):
-    sst = opened()
+    sst = opened((12, 8, 10))  # a smaller result would be computed before the job
     both = xr.Dataset({"sst": sst, "filled": mapped(lambda cells: np.nan_to_num(cells, copy=False), sst.chunk(time=2))})
     result, stored = CALLS[call](both), xr.load_dataarray("sst.nc")
     xr.testing.assert_equal(result, xr.Dataset({"sst": stored, "filled": stored.fillna(0)}))
