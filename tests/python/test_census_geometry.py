@@ -91,6 +91,13 @@ def test_a_rotated_pole_that_is_not_given_is_refused():
             census(source)
 
 
+def test_labels_about_a_rotated_pole_line_up_only_with_their_own_axes():
+    census(sea := rotated_sea(), labels="labels.zarr")
+    assert sea.zos.where(bw.open_labels("labels.zarr", sea.zos) >= 0).min() == sea.zos.min()
+    with pytest.raises(bw.BadInput, match="runs the other way"):
+        bw.open_labels("labels.zarr", sea.zos[::-1])
+
+
 def on_maps(lon, lat, centre):
     (u, v, _), dims = vortex(point(lon, lat), centre, 250e3), ("j", "i")
     return xr.Dataset({"u": (dims, u), "v": (dims, v)}, {"lon": (dims, lon, EAST), "lat": (dims, lat, NORTH)})

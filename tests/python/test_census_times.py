@@ -90,3 +90,13 @@ def test_a_short_first_step_does_not_quietly_end_all_tracks():
     for u in bw.open("sea.nc", "u"), xr.load_dataset("sea.nc").u:
         with pytest.raises(bw.BadInput, match="first step in time"):
             bw.label(u, above=0.2, track="time", processes=1)
+
+
+@pytest.mark.known_issue("appended-hours-are-stored-as-fractions-of-days")
+def test_appended_files_in_other_units_keep_their_dates_exactly():
+    record = sea().expand_dims(time=pd.date_range("2020-01-01 23:00", periods=25, freq="h"))
+    for number, part in enumerate([slice(1), slice(1, None)]):
+        record.isel(time=part).to_netcdf(f"sea{number}.nc")
+        census("sea?.nc", output="eddies.nc", append=True)
+    stored = xr.load_dataset("eddies.nc", decode_times=False).time
+    assert (stored == stored.round()).all()

@@ -8,7 +8,7 @@ import numpy as np
 
 from .._calls._library import as_dask
 from .._errors import BadInput
-from .._reading._description import Role, describe
+from .._reading._description import Role, describe, header_of
 from .._writing import _outputs, _read_back
 from ._census_description import is_longitude, is_longitude_or_latitude
 
@@ -189,6 +189,8 @@ def _check_maps(file: Any, like: Any, dims: dict[str, Hashable], places: dict[st
             if set(one.dims) == {dims["j"], dims["i"]} and is_longitude_or_latitude(name, one.variable)}
     if file["x"].ndim < 2 or not is_longitude("x", file["x"].variable) or min(file["x"].shape) < 2:
         return
+    if not maps:
+        return _check_handedness(file, like, dims)
     shares = np.random.default_rng(0).random((2, 25))
     cells = {own: (known := np.flatnonzero(places[own] >= 0))[(share * known.size).astype(int)]
              for own, share in zip("ji", shares)}
@@ -202,3 +204,15 @@ def _check_maps(file: Any, like: Any, dims: dict[str, Hashable], places: dict[st
             for name, one in maps.items() if is_longitude(name, one) == (own_map == "x")]
         if min(misses, default=0) > 0.75:  # a model may leave the maps of its land empty
             raise _not_on_cells("the longitudes and latitudes of `like` are not those of the labels")
+
+
+def _check_handedness(file: Any, like: Any, dims: dict[str, Hashable]) -> None:
+    """About a rotated pole, `like` has only 1-D angles. Its rising y lies to the left of its rising x."""
+    axes = [describe(like)[dims[own]].coordinate for own in "ij"]
+    if None in axes or [header_of(like[name], name).angle() for name in axes] != ["longitude", "latitude"]:
+        return
+    row, column = ((size - 1) // 2 for size in file["x"].shape)
+    x, y = (np.radians(file[name][row:row + 2, column:column + 2].values.ravel()[:3]) for name in "xy")
+    turn = np.linalg.det([np.cos(y) * np.cos(x), np.cos(y) * np.sin(x), np.sin(y)]) if np.isfinite(x + y).all() else 0
+    if turn * np.prod([np.median(np.diff(like[name].values)) for name in axes]) < 0:
+        raise _not_on_cells("an axis of `like` runs the other way than that of the labels")
