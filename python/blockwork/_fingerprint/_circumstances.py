@@ -48,6 +48,9 @@ def _extensions() -> list[Path]:
 
 
 def of(words: set[str], is_node: bool) -> Any:
-    """For a job that runs the analyst's code. `words` are the names and texts in that."""
-    variables = {f"{name}={os.environ[name]}" for name in words.intersection(os.environ)}
+    """For a job that runs the analyst's code. `words` are the names and texts in that.
+
+    Separate machines may each set their own values of variables, as for a scratch folder.
+    """
+    variables = {f"{name}={os.environ[name]}" for name in words.intersection(os.environ) if not is_node}
     return _folder(is_node), sorted(variables - _environment_at_start()), _code.hash_of_files(_extensions())
