@@ -8,6 +8,6 @@ Group: output. Kind: lost data. Rank: 1. State: fixed.
 
 **Cause.** The new machines judged the output as they found it, and nothing said what had been there when the job began.
 
-**Fix.** The old job fails by [the log of editions](../editions.md).
+**Fix.** The old job fails by [the log of editions](../editions.md). If it had not begun, and its client is gone, machines that come later do not start it.
 
 **Test.** `test_rival_jobs.py::test_a_pool_that_is_started_again_keeps_a_later_catalog`

@@ -48,9 +48,19 @@ Handover ProgramRunner::prepare(const JobRequest& request) const {
           .serial = random_number()};
 }
 
+// A job that has not begun would take whatever has its outputs' names by now for its own to
+// replace. If its client died with the pool, that may be what the user has computed in its place.
+bool ProgramRunner::is_left_over(Hash request) const {
+  if (job_ > job_before_it_came_ || pool_.is_awaited(request)) return false;
+  LedgerClient client(ledger());
+  return !client.refresh() || !client.latest().record;
+}
+
 void ProgramRunner::launch(Hash hash) {
   for (const fs::path& folder : {pool_.job(job_).path(), pool_.job(job_).logs()})
     storage::claim_directory(folder);
+  if (is_left_over(hash))
+    throw JobFailed("the job's client is gone, and the job had not begun; submit it again");
   const JobRequest request = pool_.read(hash);
   const auto file = [&](std::string_view kind) { return pool_.file_of(job_, name(), kind); };
   // A payload is code, so it is not reached by a name that another account could give away.

@@ -36,6 +36,7 @@ class ProgramRunner final : public AgentHost {
   fs::path store() const;
   LedgerPlace ledger() const;
   Handover prepare(const JobRequest& request) const;
+  bool is_left_over(Hash request) const;
   void launch(Hash hash);
   void note_exit(int status);
   void signal(int number);
@@ -48,6 +49,7 @@ class ProgramRunner final : public AgentHost {
   std::optional<ForkServer> server_;
 
   // The rest is about the latest job.
+  const int job_before_it_came_ = pool_.latest_job();
   int job_ = 0;
   pid_t child_ = 0;              // unless the server runs it
   std::optional<Hash> request_;  // until that job is settled

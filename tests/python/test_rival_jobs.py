@@ -8,7 +8,7 @@ import sys
 
 import netCDF4
 import pytest
-from harness import BLOCKWORK, blockwork, wait_until, words
+from harness import BLOCKWORK, blockwork, send_signal, wait_until, words
 from pools import kill, start_pool, submit, with_descendants
 from test_census_append import FORMATS, Record, contents, read
 from test_publishing import hooked
@@ -233,13 +233,16 @@ def test_a_record_of_zarr_in_a_bucket_goes_on_after_its_writer_was_stopped(jobs,
     record.assert_reaches(7)
 
 
-def test_a_pool_that_is_started_again_keeps_a_later_catalog(jobs, monkeypatch):
+@pytest.mark.parametrize("has_begun", [False, True])
+def test_a_pool_that_is_started_again_keeps_a_later_catalog(jobs, monkeypatch, has_begun):
     with monkeypatch.context() as patch:
         patch.setenv("LD_PRELOAD", FAULTS)
         patch.setenv("DRAFT_STOP_AT_SYNC", str(jobs.folder / "stopped"))
         pool = start_pool(jobs, 1)
-        client = submit(jobs, 1, "census --synthetic 60,1,512,512 -o eddies.csv")
-    wait_until(lambda: list(client.dir.rglob("editions-*-1")), "the job to begin")
+        if not has_begun:
+            send_signal(with_descendants(pool.process.pid), signal.SIGSTOP)
+        client = submit(jobs, 1, "census --synthetic 4,1,64,96 -o eddies.csv")
+    wait_until(lambda: os.path.lexists(jobs.folder / "stopped" if has_begun else client.dir), "the job")
     kill(with_descendants(pool.process.pid))
     client.kill()
     blockwork("census --synthetic 2,1,64,96 --processes 1 -o eddies.csv", cwd=jobs.folder).check_returncode()
