@@ -1,6 +1,6 @@
 # A policy that forbids only the output's own key is noticed only when the job is done
 
-Group: output. Kind: lesser fault. Rank: 3. State: open.
+Group: output. Kind: lesser fault. Rank: 3. State: fixed.
 
 **Found by.** Building the trial of a bucket's rights.
 
@@ -8,6 +8,6 @@ Group: output. Kind: lesser fault. Rank: 3. State: open.
 
 **Cause.** The trial before the job writes beside the output, and not under its key.
 
-**To avoid it.** Mend the policy, and resume.
+**Fix.** For a single file, the trial also begins and aborts an upload under the output's own key.
 
-**Test.** `test_known_issues.py::test_an_output_whose_own_key_is_forbidden_is_refused_before_the_job_starts`, which is expected to fail.
+**Test.** `test_output_in_buckets.py::test_an_output_whose_own_key_is_forbidden_is_refused_before_the_job_starts`

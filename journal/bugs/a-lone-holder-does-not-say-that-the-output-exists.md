@@ -1,6 +1,6 @@
 # A holder that returns alone does not say that the output was published elsewhere
 
-Group: output. Kind: lesser fault. Rank: 3. State: open.
+Group: output. Kind: lesser fault. Rank: 3. State: fixed.
 
 **Found by.** [An independent check of sliding and stripes](../reviews/sliding-and-stripes.md).
 
@@ -8,6 +8,6 @@ Group: output. Kind: lesser fault. Rank: 3. State: open.
 
 **Cause.** It does not see the file, so it sets out to write it again, and reports only why it cannot.
 
-**To avoid it.** Look for the output on the other holder first.
+**Fix.** As it begins to wait, it names the machine that has written the output.
 
-**Test.** `test_known_issues.py::test_a_holder_that_returns_alone_says_where_the_output_is`, which is expected to fail.
+**Test.** `test_stripes.py::test_a_holder_that_returns_alone_says_where_the_output_is`

@@ -6,6 +6,7 @@ import time
 import pytest
 from harness import blockwork, send_signal, wait_until
 from outputs import OUTPUT_JOB, Writing
+from request_hook import hooked, refusal
 from shim import FOR_EVER
 from test_output import FORMATS, LAYOUT, advance_until, start_held
 
@@ -195,3 +196,13 @@ def test_the_census_writes_its_catalog_labels_and_map(jobs, s3):
     assert s3.get("s3://bucket/map.png") == (jobs.folder / "map.png").read_bytes()
     for chunk in jobs.folder.glob("labels.zarr/eddy/*"):
         assert s3.get(f"s3://bucket/labels.zarr/eddy/{chunk.name}") == chunk.read_bytes()
+
+
+def test_an_output_whose_own_key_is_forbidden_is_refused_before_the_job_starts(jobs, s3, monkeypatch):
+    def forbid(request):
+        is_forbidden = request.method in ("PUT", "POST") and request.target.partition("?")[0] == "/bucket/eddies.csv"
+        return refusal(403, "AccessDenied") if is_forbidden else request.send()
+
+    with hooked(s3, monkeypatch, forbid):
+        job = jobs.start("census --synthetic 2,1,64,96 --processes 1 -o s3://bucket/eddies.csv")
+        assert job.wait() == 2, job.stderr

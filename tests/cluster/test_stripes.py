@@ -198,3 +198,14 @@ def test_the_others_wait_for_a_late_writer_only_until_it_has_come_and_do_so_at_e
                            for machine in holders), "the others to wait or leave")
     writer.resume()
     assert writer in cluster.answers([writer, *holders])
+
+
+def test_a_holder_that_returns_alone_says_where_the_output_is(cluster, monkeypatch):
+    monkeypatch.setenv("BLOCKWORK_STRIPE_ALL", "1")
+    (writer,) = givers_of(cluster.build(Writing(field="-"), 6).start())
+    others = [machine for machine in cluster if machine is not writer]
+    names = re.search(r"the same command on (.*) writes", "".join(one.node.stderr for one in others))[1]
+    holder = next(machine for machine in others if machine.name in names)
+    holder.resume()
+    wait_until(lambda: holder.has_ended() or "must come from" in holder.node.stderr, "the holder to end or to wait")
+    assert f"the output is written on {writer.name}" in holder.node.stderr, holder.node.stderr
