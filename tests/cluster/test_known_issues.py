@@ -3,7 +3,6 @@
 Once a bug is fixed, its test loses the mark and moves to the file of its subject.
 """
 
-import re
 
 import pytest
 from fleets import Fleets

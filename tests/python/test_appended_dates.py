@@ -58,7 +58,8 @@ def test_and_if_the_times_are_too_uneven_for_the_note(tmp_path, table):
 def test_a_day_that_is_missing_among_those_read_again_is_named(jobs):
     record = Record(jobs, options="--gap 2")
     record.run(0, 9)
-    record.assert_refuses("snapshot of 2001-01-08T00:00:00 must be read again", *give(record, record.files, [4, 5, 6, 8, 9]))
+    record.assert_refuses("snapshot of 2001-01-08T00:00:00 must be read again",
+                          *give(record, record.files, [4, 5, 6, 8, 9]))
 
 
 @pytest.mark.parametrize("gone", [0, 2])
