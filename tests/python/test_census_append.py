@@ -244,6 +244,8 @@ def test_a_catalog_that_a_killed_job_has_set_aside_is_not_begun_anew(jobs):
     assert record.start(4, 9, faults="DRAFT_NO_EXCHANGE=1 DRAFT_DIE_IF_VACANT=1").wait() == -signal.SIGKILL
     record.run(4, 12)
     assert check(jobs.folder / "out.csv", *record.files)
+    (jobs.folder / "out.csv").unlink()  # and it is put back only once
+    record.run(8, 12)
 
 
 def test_a_resume_after_publishing_adds_nothing(jobs):

@@ -38,6 +38,7 @@ bool put_back(const fs::path& attempt, const fs::path& target) {
       return errno == EEXIST || errno == ENOTEMPTY || errno == ENOENT;
     }
     sync_folder_of(target);
+    ::unlink((attempt / name).c_str());  // or it would come back whenever the user removes it
     return true;
   });
 }
