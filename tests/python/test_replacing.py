@@ -308,6 +308,8 @@ def test_outputs_neither_nest_nor_meet_behind_a_link(tmp_path):
     assert not refusal(tmp_path, f"{CENSUS} -o out.zarr")
     for paths in ["-o out.zarr --labels out.zarr/labels.nc", "-o out.zarr/catalog.csv --labels out.zarr"]:
         assert "lies in a Zarr store" in refusal(tmp_path, f"{CENSUS} {paths}")
+    assert not refusal(tmp_path, f"{CENSUS} -o out.parquet")
+    assert "lies in a table" in refusal(tmp_path, f"{CENSUS} -o out.parquet --links out.parquet/links.csv")
     (tmp_path / "link.nc").symlink_to("out.nc")
     assert "need different paths" in refusal(tmp_path, f"{CENSUS} -o out.nc --labels link.nc")
 

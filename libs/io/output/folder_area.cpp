@@ -20,6 +20,7 @@
 #include "io/output/folder_draft.hpp"
 #include "io/output/folder_loan.hpp"
 #include "io/output/folder_rivals.hpp"
+#include "io/output/folder_seal.hpp"
 #include "io/output/piece.hpp"
 
 namespace bw::io {
@@ -90,6 +91,13 @@ class FolderArea final : public StagingArea {
     refuse_planted_links(destination.path(), target_.parent_path());
     std::error_code absent;
     destination.refuse_if_in_store(fs::canonical(target_.parent_path(), absent));
+    const auto is_seal = [](const std::string& name) { return name.starts_with(seal_file_prefix); };
+    if (target_.parent_path().extension() == ".parquet" &&
+        std::ranges::any_of(names_in(target_.parent_path()), is_seal)) {
+      throw BadInput(
+          fmt::format("cannot write {}: it lies in a table of Parquet; put it beside that",
+                      destination.path()));
+    }
     const std::optional<Ownership> ownership = Ownership::in(target_.parent_path());
     if (!ownership) {
       throw BadInput(fmt::format("cannot write {}: {}; choose another path", destination.path(),

@@ -43,8 +43,6 @@ std::optional<Hash> from_hex(std::string_view hex) {
   return hash;
 }
 
-constexpr const char* seal_file_prefix = "_seal-";
-
 std::int64_t nanoseconds(const timespec& time) {
   return time.tv_sec * 1'000'000'000 + time.tv_nsec;
 }

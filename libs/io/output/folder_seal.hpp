@@ -12,6 +12,8 @@
 
 namespace bw::io {
 
+inline constexpr const char* seal_file_prefix = "_seal-";
+
 using CheckedFiles = std::map<std::string, CheckedFile>;  // by their names within the output
 
 // Files that a draft has taken over from an earlier output, and their share of its seal.
