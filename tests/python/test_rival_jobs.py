@@ -101,6 +101,17 @@ def test_an_append_that_is_killed_at_each_step_on_nfs(jobs, monkeypatch, table, 
     record.assert_reaches(step + 1)
 
 
+def test_what_a_writer_has_replaced_does_not_come_back(jobs):
+    record = catalog_alone(jobs)
+    record.run(0, 2, faults="")
+    job = record.start(0, 4, faults="DRAFT_NO_EXCHANGE=1 DRAFT_STOP_AT_STEP=6")
+    assert has_stopped(jobs, job) and read(jobs.folder / "eddies.csv").snapshot.max() == 3
+    (jobs.folder / "eddies.csv").unlink()  # as the next writer does for a moment
+    os.kill(job.process.pid, signal.SIGCONT)
+    job.wait()
+    assert not (jobs.folder / "eddies.csv").exists()
+
+
 @pytest.mark.parametrize("how", ["", "--append"])
 @pytest.mark.parametrize("is_killed", [False, True])
 def test_the_same_days_with_other_currents_are_another_jobs(jobs, how, is_killed):

@@ -5,6 +5,7 @@
 #include <unistd.h>
 
 #include "io/output/files.hpp"
+#include "io/output/folder_rivals.hpp"
 #include "io/output/folder_seal.hpp"
 
 namespace bw::io {
@@ -32,6 +33,8 @@ bool put_back(const fs::path& attempt, const fs::path& target) {
   const std::vector<std::string> names = names_in(attempt);
   // Without the note the attempt has been released, and half of a store may have been deleted.
   if (std::ranges::none_of(names, is_note)) return true;
+  // If the draft has had the name, then the user or a later writer has vacated it since.
+  if (std::ranges::count(names, name_in_attempt) == 0 && !has_withdrawn_draft(attempt)) return true;
   return std::ranges::all_of(names, [&](const std::string& name) {
     if (!name.starts_with(aside_prefix)) return true;
     if (!take_vacant_name(attempt / name, target)) {
@@ -85,11 +88,14 @@ bool release_attempt(const Destination& destination, const fs::path& attempt,
         destination.path(), kept.native());
     std::fputs(line.c_str(), stderr);
   }
-  if (spared.error) return false;
+  if (!spared.error) remove_note(attempt);
+  return !spared.error;
+}
+
+void remove_note(const fs::path& attempt) {
   for (const std::string& name : names_in(attempt)) {
     if (is_note(name)) ::unlink((attempt / name).c_str());
   }
-  return true;
 }
 
 }  // namespace bw::io

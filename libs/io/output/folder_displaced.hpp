@@ -29,6 +29,9 @@ struct Spared {
 Spared spare_displaced(const Destination& destination, const fs::path& attempt,
                        const fs::path& target);
 
+// Call it once all that must stay has been spared. Nothing comes out of the attempt afterwards.
+void remove_note(const fs::path& attempt);
+
 // Call it once the draft has been withdrawn. Returns whether the attempt may be deleted.
 bool release_attempt(const Destination& destination, const fs::path& attempt,
                      const fs::path& target);

@@ -138,6 +138,7 @@ class FolderDraft final : public Draft {
       throw;
     }
     spare_what_is_unchecked();
+    remove_note(folder_);
     destination_.set_stamp(stamp_);
     end_loan(target_);
     sync_directory(destination_, around);

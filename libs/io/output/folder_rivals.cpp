@@ -73,9 +73,7 @@ void restore_what_is_set_aside(const Destination& destination, const fs::path& t
     if (::lstat(attempt.parent_path().c_str(), &area) != 0 || !S_ISDIR(area.st_mode) ||
         !objection_to(area, "", ownership).empty())
       continue;
-    // If the draft has taken the name, it is the user who has removed the output since.
-    if (is_there(attempt / name_in_attempt) || has_withdrawn_draft(attempt))
-      destination.check(put_back(attempt, target));
+    destination.check(put_back(attempt, target));
   }
 }
 

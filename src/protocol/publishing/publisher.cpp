@@ -245,7 +245,8 @@ Publisher::Status Publisher::fail() {
   constexpr int max_times_fenced = 4;
   if (lease_.is_held() && ++times_fenced_ > max_times_fenced) {
     throw JobFailed(
-        "another run keeps removing this one's draft of the output: a copy of the job's directory, "
+        "another run keeps removing this one's draft of the output: another append, a copy of the "
+        "job's directory, "
         "or machines with the same secret and another ledger. Stop that one, and resume this");
   }
   return give_way();
