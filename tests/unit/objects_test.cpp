@@ -153,6 +153,16 @@ TEST_F(Objects, ALargeUploadIsNotBegunAgainBecauseItIsSlowerThanItsPeers) {
   EXPECT_EQ(store.faults()["PUT"], 1);
 }
 
+TEST_F(Objects, NorIsADownloadThatCouldNotBeResumed) {
+  const std::string contents(8 << 20, 'x');
+  client.put("s3://bucket/a", contents);
+  const auto get = [] { return objects::send_one({"GET", "s3://bucket/a"}, {}).body.size(); };
+  for (int peer = 0; peer < 10; ++peer) get();
+  store.faults("stream_mb_s=2");
+  EXPECT_EQ(get(), contents.size());
+  EXPECT_EQ(store.faults()["GET"], 1);
+}
+
 TEST_F(Objects, ManyRangesAreInFlightAtOnce) {
   const std::string data = noise(200'000);
   const std::string etag = client.put("s3://bucket/a", data);

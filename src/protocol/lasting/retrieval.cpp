@@ -111,6 +111,9 @@ void Retrieval::refuse(const std::vector<Hash>& hashes) {
 }
 
 void Retrieval::tick() {
+  const std::uint64_t progress = place_ != nullptr ? place_->progress() : 0;
+  if (std::exchange(progress_, progress) != progress && bytes_asked_ > 0)
+    answered_at_ = context_.now;
   if (to_refuse_.empty() || context_.now < refuse_at_) return;
   for (const Hash hash : std::exchange(to_refuse_, {})) open_.erase(hash);
   for_each_transfer_([&](Transfer& one) { one.on_broken(source_); });

@@ -48,6 +48,7 @@ class Retrieval {
   std::vector<Hash> waiting_;  // for the index
   std::vector<Hash> to_refuse_;
   std::set<Hash> lacking_;
+  std::uint64_t progress_ = 0;  // of the place, as last seen
   Time answered_at_{};
   std::uint64_t bytes_asked_ = 0;  // of the lasting place
   std::size_t store_reads_ = 0;    // that are under way

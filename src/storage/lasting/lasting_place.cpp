@@ -79,6 +79,8 @@ class ThreadedPlace final : public LastingPlace {
     });
   }
 
+  std::uint64_t progress() const override { return folder_->progress(); }
+
   void list(std::function<void(std::optional<ObjectSizes>)> done) override {
     call(std::move(done),
          [](ObjectFolder& folder) { return unless_it_fails([&] { return folder.list(); }); });
