@@ -2,6 +2,7 @@
 
 #include "protocol/coordinator/commit_planner.hpp"
 #include "protocol/coordinator/departures.hpp"
+#include "protocol/coordinator/holder_prober.hpp"
 #include "protocol/coordinator/membership_policy.hpp"
 #include "protocol/coordinator/move_planner.hpp"
 #include "protocol/coordinator/recovery_planner.hpp"
@@ -27,6 +28,7 @@ class Coordinator {
   void on_heartbeats(std::span<Heartbeat> heartbeats, const std::optional<Address>& relay);
   void on_suspicion(const Suspicion& suspicion);
   void on_answer(NodeInstanceId from) { failure_detector_.on_answer(from); }
+  void on_datagram_answer(NodeInstanceId from) { holder_prober_.on_answer(from); }
   void on_broken(const Address& node) { failure_detector_.on_broken(node); }
   void on_pong(const Pong& pong);
   void tick();
@@ -66,6 +68,7 @@ class Coordinator {
   HealthMonitor health_;
   MembershipPolicy membership_;
   LossPolicy losses_;
+  HolderProber holder_prober_{context_};
   RecoveryPlanner recovery_;
   ReplicaPlanner replicas_;
   OutputDriver output_;

@@ -220,6 +220,8 @@ struct Timeouts {
   // A holder that cannot reach the coordinator says so in the record this often, unless another
   // has.
   static constexpr Duration holder_sign_interval = before_redo / 5;
+  // The coordinator probes the silent holders this often.
+  static constexpr Duration holder_probe_interval = 1s;
 
   // ---- Disks
 

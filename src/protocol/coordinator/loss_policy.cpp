@@ -47,7 +47,8 @@ void LossPolicy::observe(const ClusterSnapshot& cluster, const Situation& situat
   slowest_ = situation.slowest;
   has_copy_returned_ = situation.has_copy_returned;
   const std::pair latest(cluster.view.epoch, record.holder_signs);
-  if (std::exchange(seen_, latest).value_or(latest) != latest || !situation.ledger_works) {
+  if (std::exchange(seen_, latest).value_or(latest) != latest || !situation.ledger_works ||
+      situation.has_holder_answered) {
     silent_since_ = cluster.now;
     deserted_since_.reset();
   }

@@ -17,9 +17,10 @@ class LossPolicy {
   struct Situation {
     bool is_paused = false;  // for missing blocks
     bool ledger_works = true;
-    Seconds run_time{};              // of the job so far
-    Round slowest{};                 // the round that the status shows
-    bool has_copy_returned = false;  // the one that is set aside
+    Seconds run_time{};                // of the job so far
+    Round slowest{};                   // the round that the status shows
+    bool has_copy_returned = false;    // the one that is set aside
+    bool has_holder_answered = false;  // a probe, since the last observe()
   };
 
   // `deserted_since` is when the last status before this coordinator's was written, if no node has

@@ -39,6 +39,26 @@ TEST(Pause, SoIsOneThatRestartsDuringThePauseAndIsCutOff) {
   EXPECT_EQ(story.record().lineage.number, 0);
 }
 
+// As when their round trips suddenly take longer than a connection or a call of the ledger may.
+TEST(Pause, SoAreHoldersThatOnlyAnswerProbes) {
+  Story story(plain_job(5), 100, [](Story& story, const Commit& commit) {
+    const std::vector<Machine*> holders = story.holders_of(commit.shards.back());
+    const Action heal = story.world.network.partition(
+        [holders](const Process& from, const Machine& to, const Process* receiver) {
+          return receiver != nullptr && &from.machine != &to &&
+                 std::ranges::count(holders, &from.machine) + std::ranges::count(holders, &to) > 0;
+        });
+    for (Machine* holder : holders) ++holder->partition_from_ledger;
+    story.world.timeline.after(1min, [=] {
+      heal();
+      for (Machine* holder : holders) --holder->partition_from_ledger;
+    });
+  });
+  EXPECT_TRUE(story.record().is_done());
+  EXPECT_GT(story.events["pause"], 0);
+  EXPECT_EQ(story.record().lineage.number, 0);
+}
+
 std::vector<Hash> named_by_status(const Story& story) {
   std::vector<Hash> named;
   for (const Shard* part :
