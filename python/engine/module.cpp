@@ -1,5 +1,6 @@
 #include <nanobind/stl/string.h>
 
+#include <blockwork/detail/passing_error.hpp>
 #include <blockwork/detail/refusals.hpp>
 
 #include "engine.hpp"
@@ -13,7 +14,11 @@ void rethrow_for_engine(const nb::python_error& error) {
   }
   nb::object frames = error.traceback();  // null if a built-in function was called directly
   if (!frames) frames = nb::none();
-  throw std::runtime_error(nb::cast<std::string>(errors.attr("describe")(error.value(), frames)));
+  const auto text = nb::cast<std::string>(errors.attr("describe")(error.value(), frames));
+  if (error.matches(errors.attr("JobFailed")) || error.matches(PyExc_OSError) ||
+      error.matches(PyExc_MemoryError))
+    throw bw::detail::PassingError(text);
+  throw std::runtime_error(text);
 }
 
 Interruptible::Interruptible() {

@@ -152,6 +152,7 @@ LaunchFacts facts_of(const PreparedJob& job, const std::optional<Record>& shown,
                     .from_start = job.from_start,
                     .runs_again = job.runs_again,
                     .is_node = job.file.node.has_value(),
+                    .is_on_pool = Handover::from_environment().pool.has_value(),
                     .record = record,
                     .copy = read_record_copy(job.dir.last_record()),
                     .shown = shown};
@@ -217,6 +218,11 @@ void prepare_to_run_again(PreparedJob& job, RunId run, Epoch epoch, bool keeps_c
     return true;
   });
   ready_for_another_launch(job);
+}
+
+void prepare_to_read_ledger(PreparedJob& job) {
+  ready_for_another_launch(job);
+  job.runs_again = false;  // It has yet to pass the gate.
 }
 
 void turn_to_second_plan(PreparedJob& job, bool is_touched) {

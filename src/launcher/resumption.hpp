@@ -27,4 +27,8 @@ void note_part_taken(const PreparedJob& job, const Record& record);
 // to another run without --from-start.
 void note_delivery(const PreparedJob& job, const Record& record);
 
+// For a new machine that has started its node without reading the ledger, and has found the job
+// ended. Its next launch decides its course as that of any other machine does.
+void prepare_to_read_ledger(PreparedJob& job);
+
 }  // namespace bw

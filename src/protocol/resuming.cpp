@@ -29,7 +29,8 @@ bool may_hold_all_of_another_run(const LaunchFacts& facts, const LaunchFacts::St
 Course course_for(const Record& record, const LaunchFacts& facts) {
   if (record.fingerprint != facts.fingerprint) return Course::other_job;
   const bool has_failed = record.outcome && !record.is_done();
-  if (has_failed && (!facts.is_resume || facts.runs_again)) return Course::report_failure;
+  const bool may_retry = facts.is_resume || (record.has_met_outage() && !facts.is_on_pool);
+  if (has_failed && (!may_retry || facts.runs_again)) return Course::report_failure;
   const bool has_commit = record.commit && !record.start_over;
   // The gate. A job that other machines are running takes this one as a holder of replicas. A job
   // that has saved nothing begins again in this launch.

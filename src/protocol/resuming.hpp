@@ -20,6 +20,7 @@ struct LaunchFacts {
   bool from_start = false;  // which has been carried out or ignored by now
   bool runs_again = false;  // this launcher has passed the gate before
   bool is_node = false;     // one of separate machines
+  bool is_on_pool = false;  // whose client may have been told of a failure
 
   // What the ledger holds.
   std::optional<Record> record{};

@@ -3,7 +3,7 @@
 //   probe_job ROUNDS INPUT MISCHIEF [run options]
 //
 // It crawls while INPUT.slow exists. Block 5 waits in round 3 while INPUT.hold exists, and then
-// does its MISCHIEF: none, throw, stray or crash. With `twice`, the job is launched twice.
+// does its MISCHIEF: none, throw, outage, stray or crash. With `twice`, the job is launched twice.
 // Block 5 also waits in any round N while INPUT.gate-N exists.
 // With `dice`, blocks hand on random amounts, so that only the sum of their words is certain.
 // With `hot`, blocks 0 and 1 crawl four times as slowly, as all do where PROBE_MACHINE is `snail`.
@@ -26,6 +26,7 @@
 #include <filesystem>
 #include <fstream>
 #include <random>
+#include <system_error>
 #include <thread>
 
 namespace {
@@ -70,6 +71,7 @@ void misbehave(const std::string& input, const std::string& mischief, bw::Outbox
   while (exists(input + ".hold")) std::this_thread::sleep_for(10ms);
   if (exists(input + ".repaired")) return;
   if (mischief == "throw") throw std::runtime_error("the sea is on fire");
+  if (mischief == "outage") throw std::system_error(ETIMEDOUT, std::generic_category());
   if (mischief == "stray") outbox.send(bw::BlockId(9), 0);
   if (mischief == "crash") std::abort();
 }

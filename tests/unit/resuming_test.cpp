@@ -67,6 +67,7 @@ TEST(Resuming, SavedWorkGoesOnlyToItsOwnLaunchOrToOneThatIsTrusted) {
       {"finished without a commit", ended(OutcomeKind::done, placed()), needs_word, reuse,
        needs_word},
       {"failed", ended(OutcomeKind::failed, committed()), needs_word, retry, report_failure},
+      {"met an outage", ended(OutcomeKind::outage, committed()), needs_word, retry, needs_word},
       {"failed before a commit", ended(OutcomeKind::bad_input, placed()), retry, retry,
        report_failure},
   };

@@ -92,7 +92,9 @@ std::optional<Record> HealthMonitor::fail_job(const ClusterSnapshot& cluster) {
   std::vector<std::pair<Incident, Failure>> found;
   for (const Member& member : cluster.view.members) {
     if (const std::optional<Incident> crash = find_crash(cluster, member)) {
-      found.emplace_back(*crash, Failure{OutcomeKind::failed, describe_fatal_crash(*crash)});
+      const bool may_pass = crash->kind == Kind::out_of_memory;
+      found.emplace_back(*crash, Failure{may_pass ? OutcomeKind::outage : OutcomeKind::failed,
+                                         describe_fatal_crash(*crash)});
     } else if (const std::optional<Incident> exception = find_exception(cluster, member)) {
       found.emplace_back(*exception, *cluster.current_heartbeat(member)->progress.failure);
     }

@@ -2,6 +2,9 @@
 
 #include <fmt/format.h>
 
+#include <blockwork/detail/passing_error.hpp>
+#include <system_error>
+
 namespace bw {
 namespace {
 
@@ -19,18 +22,26 @@ std::string abridged(std::string_view text) {
                      text.substr(start_of_character(text.size() - bytes_at_each_end)));
 }
 
+// Whether the error comes from the machine or its storage, and not from the callback's own logic.
+bool may_pass(const std::exception& error) {
+  return dynamic_cast<const JobFailed*>(&error) != nullptr ||
+         dynamic_cast<const std::system_error*>(&error) != nullptr ||
+         dynamic_cast<const std::bad_alloc*>(&error) != nullptr ||
+         dynamic_cast<const detail::PassingError*>(&error) != nullptr;
+}
+
 }  // namespace
 
 Failure current_failure(CallSite site, std::string_view what_failed) {
-  const auto failed = [&](std::string_view why) {
-    return Failure{OutcomeKind::failed, fmt::format("{}: {}", what_failed, abridged(why)), site};
+  const auto failed = [&](std::string_view why, OutcomeKind kind = OutcomeKind::failed) {
+    return Failure{kind, fmt::format("{}: {}", what_failed, abridged(why)), site};
   };
   try {
     throw;
   } catch (const BadInput& error) {
     return {OutcomeKind::bad_input, abridged(error.what()), site};
   } catch (const std::exception& error) {
-    return failed(error.what());
+    return failed(error.what(), may_pass(error) ? OutcomeKind::outage : OutcomeKind::failed);
   } catch (...) {
     return failed("it threw something that is not a std::exception");
   }
