@@ -45,8 +45,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(JobFile, executable, command, cwd, hash_seed,
                                    first_node, start, resources_by_request, node_instances)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PoolPlace, dir, job, machines_on_host)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Handover, resumed, from_start, resume_dir, process, node,
-                                   takes_turns, pool, may_be_followed, first_node, start, ticket,
-                                   finished_jobs, serial)
+                                   takes_turns, pool, first_node, start, ticket, finished_jobs,
+                                   serial)
 
 namespace {
 

@@ -102,8 +102,6 @@ struct JobPlace {
   bool resumed = false;
   bool from_start = false;
   bool may_differ = false;  // it starts from the start, and its input may have been written again
-  bool may_be_followed =
-      false;  // by jobs of an earlier run, which may have used its outputs' paths
   std::vector<std::string> others_from_start;  // the program's other jobs, which are to do so too
 };
 
@@ -129,7 +127,6 @@ struct Handover {
   std::optional<NodeOptions> node;
   bool takes_turns = false;  // with other machines; see job_sequence.hpp
   std::optional<PoolPlace> pool;
-  bool may_be_followed = false;           // see JobPlace
   std::optional<NodeOptions> first_node;  // these two are for the JobFile
   int start = 0;
   std::optional<Ticket> ticket;  // see gate.hpp

@@ -87,8 +87,6 @@ class ProgramDir {
     }
     taken_.insert(place.dir);
     if (place.resumed) decide_from_start(place);
-    // Nothing tells which jobs with directories of their own came after this one.
-    place.may_be_followed = !earlier_.still_to_come().empty() || !place.position.named_dir.empty();
     if (!dir_) adopt(place);
     if (dir_ && place.dir != dir_->path()) {
       place.position.program_dir =

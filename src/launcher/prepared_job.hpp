@@ -24,7 +24,6 @@ struct PreparedJob {
   bool is_library_call = false;        // on local machines; see RunOptions
   bool resumed = false;
   bool from_start = false;
-  bool may_be_followed = false;  // see JobPlace
   bool was_here_before = false;  // the directory already held the job
   bool runs_again = false;       // in this launcher, since its last result was void
   bool was_resumed_after_end =

@@ -33,8 +33,7 @@ PreparedJob with_plan(PreparedJob& job, const detail::Plan& plan) {
           .setup = std::move(setup),
           .etcd = std::move(job.etcd),
           .input_note = job.input_note,
-          .resumed = job.resumed,
-          .may_be_followed = job.may_be_followed};
+          .resumed = job.resumed};
 }
 
 // Whoever launched the first plan may pass the result on to other machines.

@@ -155,7 +155,7 @@ void JobSequence::pass_finished_job(Hash identity, const Outputs& outputs,
   const bool has_written = FinishedOutputs(node_, job_, outputs, earlier.run).see_to([&] {
     node_.first.from_start = false;
     is_writing_again_ = true;
-    node_.as_node_of(job_, /*may_be_followed=*/true, [&] { run([](const Bytes& /*result*/) {}); });
+    node_.as_node_of(job_, [&] { run([](const Bytes& /*result*/) {}); });
     is_writing_again_ = false;
   });
   // After the latest job, it is a leader that shows this.
@@ -332,7 +332,7 @@ void JobSequence::run_job(Hash identity, const detail::RunTurn& run) {
       dir_.note_unsaved(job_);
     }
   };
-  node_.as_node_of(job_, dir_.has_continued(job_), [&] { run(share); });
+  node_.as_node_of(job_, [&] { run(share); });
   // A job that ran in a process of its own could not say so itself. It shares its result only once
   // that is published, whereas one that was shared in this process may be void.
   if (has_shared && epoch_ == Epoch()) on_published(/*is_here=*/true);

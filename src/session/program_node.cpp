@@ -46,9 +46,8 @@ LedgerReading ProgramNode::read_ledger(int job) const {
   return ledger.latest();
 }
 
-void ProgramNode::as_node_of(int job, bool may_be_followed, const std::function<void()>& run) {
+void ProgramNode::as_node_of(int job, const std::function<void()>& run) {
   Handover handover = handover_for(job);
-  handover.may_be_followed = may_be_followed;
   first.from_start = false;  // it acts once, although the job may be launched twice
   const HandoverInForce in_force(handover, first);
   run();

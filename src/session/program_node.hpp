@@ -24,7 +24,7 @@ class ProgramNode {
 
   const NodeOptions& options() const { return *first.node; }
   // For as long as `run` takes, the launcher and the programs that it starts are told of that job.
-  void as_node_of(int job, bool may_be_followed, const std::function<void()>& run);
+  void as_node_of(int job, const std::function<void()>& run);
 
   void stop_if_asked() const;  // throws JobFailed, also if a later start has begun
   std::string resume_command(bool from_start = false) const;
