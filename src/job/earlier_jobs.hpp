@@ -32,6 +32,8 @@ class EarlierJobs {
   // Call one of these for each launch. No job is found twice.
   void take(const Job& job, const JobPosition& position);
   void pass() { ++ordinal_; }
+  // From now on, a job that matches none is new, and is not refused.
+  void expect_other_jobs() { expects_other_jobs_ = true; }
 
   std::vector<const Job*> still_to_come() const;
 
@@ -39,6 +41,7 @@ class EarlierJobs {
   std::vector<Job> jobs_;
   int ordinal_ = 0;
   int jobs_not_made_ = 0;
+  bool expects_other_jobs_ = false;
 };
 
 }  // namespace bw
