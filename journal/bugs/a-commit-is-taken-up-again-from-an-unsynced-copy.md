@@ -1,6 +1,6 @@
 # A commit that was set aside is taken up again from a copy that was never synced
 
-Group: commits. Kind: broken promise. Rank: 2. State: open.
+Group: commits. Kind: broken promise. Rank: 2. State: fixed.
 
 **Found by.** The simulator's seed 46728580708 at 8a484968.
 
@@ -8,8 +8,8 @@ Group: commits. Kind: broken promise. Rank: 2. State: open.
 
 **Cause.** The product. `SetAsideReplicas` calls a part whole once it can be read, and does not sync it. The bytes were right, and this run lost nothing. But a loss of power before the next sync would cost both commits, and the job would compute them again. Only a job with re-readable input sets a commit aside.
 
-**Attempts.** None was built. The node should sync its store before it reports such a part.
+**Fix.** A part is whole only once every blob has been verified and the store has then been synced. After any failed sync, or a blob that is found missing, it is checked again.
 
-**To avoid it.** `--on-loss wait` sets no commit aside.
+**Test.** `SetAside.OnlyASyncedCopyBringsACommitBack`, a scripted story, which failed with the same message as the seed.
 
-**Test.** `OpenSeed.OnlyASyncedCopyBringsACommitBack`, which runs seed 46728580708 and is expected to fail.
+**Cost.** One sync for each part that is set aside.

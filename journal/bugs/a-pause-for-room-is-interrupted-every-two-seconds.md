@@ -1,6 +1,6 @@
 # A pause for lack of room is interrupted every two seconds
 
-Group: progress. Kind: failed check. Rank: 3. State: open.
+Group: progress. Kind: failed check. Rank: 3. State: fixed.
 
 **Found by.** The simulator's seeds 93291080925, 43791080049, 49916080657 at 8a484968.
 
@@ -8,8 +8,8 @@ Group: progress. Kind: failed check. Rank: 3. State: open.
 
 **Cause.** Both. The job cannot go on without a person, and rightly pauses. But each new try at the open checkpoint takes the status out of the pause for a moment. The simulator's operator repairs only after an unbroken pause, and so never does.
 
-**Attempts.** None was built. The status should stay paused until a spill succeeds.
+**Fix.** The status took the lack of room only from heartbeats of the present generation, and had none just after each epoch. It now takes a member's latest heartbeat, as long as that is of the same workers.
 
-**To avoid it.** Free its disk, or resume another machine with `--unchanged`.
+**Test.** `Pause.APauseForRoomIsSteady`, in which the pause was broken 89 times before the fix.
 
-**Test.** `OpenSeed.APauseForRoomIsSteady`, which runs seed 93291080925 and is expected to fail.
+**Cost.** None.

@@ -1,6 +1,6 @@
 # Under a long failure timeout, a job goes back although a holder has restarted
 
-Group: commits. Kind: broken promise. Rank: 3. State: open.
+Group: commits. Kind: broken promise. Rank: 3. State: fixed.
 
 **Found by.** The simulator's seed 46728580665 at 8a484968.
 
@@ -8,8 +8,9 @@ Group: commits. Kind: broken promise. Rank: 3. State: open.
 
 **Cause.** The product. By the code, a node that is no successor reads the ledger only near the end of the failure timeout, but the wait before a redo does not grow with that timeout. It costs the time to compute the work again.
 
-**Attempts.** None was built. A node whose coordinator refuses its connections could read the ledger sooner.
+**Fix.** In a job that may redo, a node that has not heard its coordinator for 4 s reads the ledger, whatever the failure timeout. It thus finds the new coordinator, or else gives its sign as a holder.
 
-**To avoid it.** Give `--on-loss wait`.
+**Test.** `Pause.ARestartedHolderIsAwaitedUnderALongTimeout` and `Pause.SoIsOneThatRestartsDuringThePauseAndIsCutOff`. Both fail without the fix, with the seed's message.
+Our first versions of them failed for a wrong reason: their holders restarted only after the job had gone back.
 
-**Test.** `OpenSeed.ARestartedHolderIsAwaitedUnderALongTimeout`, which runs seed 46728580665 and is expected to fail.
+**Cost.** One read of the ledger every 4 s from each such node.
