@@ -11,6 +11,8 @@ Group: scripts. Kind: broken promise. Rank: 2. State: open.
 **Attempts.** Where Blockwork itself passed the signal on, [it now spares those programs](slurms-warning-loses-work-if-callbacks-run-programs.md).
 Otherwise the worker cannot save. A program that handles SIGTERM may exit with 0 and half its work done, before the worker has had the signal. That looks just like one that had finished, and the callback has by then changed its block's state in place.
 Left to try: keep a copy of each state from before its last callbacks, and commit an earlier round than the one that has begun. That is a change of the protocol.
+Two cheaper ways were considered, and not built. Copying states only once a worker has had a child comes too late for the first callback that starts one, which may have changed its state by then; so every job would pay for a copy before every callback.
+A process group of their own would spare the programs from `timeout`, but not from Slurm, which goes by control group, and would hide them from Ctrl-Z.
 
 **To avoid it.** Signal only the launcher, as `timeout --foreground` does. Under Slurm, keep the `--signal` line of `examples/job.sbatch`.
 

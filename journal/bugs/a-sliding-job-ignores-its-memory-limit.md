@@ -1,0 +1,20 @@
+# A sliding job took 800 MB under `--memory 300M`
+
+Group: base. Kind: broken promise. Rank: 2. State: fixed.
+
+**Found by.** An independent check of the promises. It broke promise 99.
+
+**How it showed.** One early window of a thousand took 8 s to load. The node kept all that the other three workers computed meanwhile.
+
+**Cause.** There were two. The limits on waiting windows, and on the seams kept for a recovery, were fixed at 256 MB for each worker and each node.
+And a segment was cut by time alone. All of its windows stay in memory until it is accepted, and the lowest segment ignores the limit so that the job always goes on.
+With only the limits mended, the first case took 150 MB, but quick windows of 6 MB still took 321 MB.
+
+**Fix.** `fit_in_memory` derives the limits in `Settings` from `--memory`, in one place. Waiting windows get an eighth of it, or half of what the program and its running blocks leave if that is less. Seams get half as much, and output in flight a thirty-second.
+A machine reports the most that a window has held, and the dealer cuts its segments to half of the room.
+
+Holding the lowest segment back would not do: a finished window keeps its state until the segment is accepted, in case it must be finished again with another carry.
+
+**Test.** `test_sliding_memory.py`, which has a case for each cause.
+
+**Cost.** With less than 2 GB for each worker, a machine runs less far ahead of a slow window. With less than 4 GB in all, it keeps fewer seams, so a death may cause a rollback where it did not. A heartbeat has one more number.
