@@ -131,6 +131,7 @@ struct SlideReport {
   std::optional<std::int64_t> checked_through{};  // in this generation
   float window_seconds = 0;  // that one of its cores would lately need for a window, if known
   std::int64_t windows_timed = 0;
+  std::uint64_t window_bytes = 0;  // the most that it has held for a window that waits
   bool is_computing = false;
   bool is_full = false;  // so much waits that it computes only the lowest unfinished segment
 

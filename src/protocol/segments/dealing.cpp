@@ -25,6 +25,13 @@ std::int64_t windows_in_segment_time(const ClusterSnapshot& cluster, const Hand&
                   hand.windows_timed);
 }
 
+// A segment's windows stay in memory until it is accepted, and the next is computed meanwhile. So
+// it may take half of the room.
+std::int64_t windows_in_segment_room(const ClusterSnapshot& cluster, const Hand& hand) {
+  const std::uint64_t room = cluster.settings.max_waiting_bytes * hand.lanes / 2;
+  return hand.window_bytes == 0 ? INT64_MAX : static_cast<std::int64_t>(room / hand.window_bytes);
+}
+
 // A machine has a window for each lane, and enough more to last until it is next heard and
 // answered.
 std::int64_t wanted_in_hand(const ClusterSnapshot& cluster, const Hand& hand) {
@@ -103,7 +110,8 @@ class NewSegments {
     if (cluster_.plan.slide->hints.machines_per_window > 1) return 1;
     const std::int64_t side_by_side = divide_up(hand.lanes, max_lanes_for_a_segment);
     const std::int64_t length =
-        std::min(windows_in_segment_time(cluster_, hand), (share_of(hand) + hand.uncomputed) / 4);
+        std::min({windows_in_segment_time(cluster_, hand), windows_in_segment_room(cluster_, hand),
+                  (share_of(hand) + hand.uncomputed) / 4});
     return std::clamp<std::int64_t>(length / side_by_side, 1, max_segment_windows);
   }
 

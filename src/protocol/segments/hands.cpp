@@ -52,6 +52,7 @@ Hands::Hands(const ClusterSnapshot& cluster, SegmentTable& table, const Burdens&
                     .lanes = count_lanes(cluster.plan, cores),
                     .window_time = Seconds(heartbeat.slide.window_seconds),
                     .windows_timed = heartbeat.slide.windows_timed,
+                    .window_bytes = heartbeat.slide.window_bytes,
                     .is_full = heartbeat.slide.is_full});
     if (heartbeat.slide.window_seconds > 0) times.push_back(kind.back().window_time);
   }

@@ -12,6 +12,7 @@ struct Hand {
   std::int64_t lanes = 1;
   Seconds window_time{};  // on one of its cores
   std::int64_t windows_timed = 0;
+  std::uint64_t window_bytes = 0;
   std::int64_t uncomputed = 0;       // windows
   std::int64_t open = 0;             // attempts that are not accepted
   Seconds free_in = Seconds::max();  // until its first lane is free

@@ -298,6 +298,7 @@ void Keeper::add_to(Heartbeat& heartbeat) const {
   report.checked_through = saver_.checked_through();
   report.window_seconds = runner_.window_seconds();
   report.windows_timed = runner_.windows_timed();
+  report.window_bytes = runner_.window_bytes();
   report.is_computing = runner_.count_computing() > 0;
   report.is_full = is_full();
 }

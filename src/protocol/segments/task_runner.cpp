@@ -162,10 +162,15 @@ void TaskRunner::on_done(std::uint16_t slot, const TaskDone& done) {
 // A window is timed by the clock, so that waiting for input or for a processor counts too.
 void TaskRunner::measure(const Running& running, float seconds) {
   const auto* compute = std::get_if<task::Compute>(&running.task.what);
+  std::uint64_t bytes = 0;
+  for (const SlideValue& result : running.made.results) bytes += result.bytes.size();
+  if (std::holds_alternative<task::Join>(running.task.what))
+    joined_bytes_ = std::max(joined_bytes_, bytes);
   if (compute == nullptr) {
     short_seconds_ += seconds;
     return;
   }
+  computed_bytes_ = std::max(computed_bytes_, bytes);
   const Seconds took = std::max(context_.now - running.began_at, Timeouts::min_task);
   const float latest = static_cast<float>((took * compute->team.size()).count()) +
                        std::exchange(short_seconds_, 0.F);

@@ -41,6 +41,8 @@ class TaskRunner {
   bool is_store_behind() const;  // so that no more rows should be made for now
   float window_seconds() const { return window_seconds_; }
   std::int64_t windows_timed() const { return windows_timed_; }
+  // The largest results so far of a Compute and of a Join, together.
+  std::uint64_t window_bytes() const { return computed_bytes_ + joined_bytes_; }
   void list_blobs(std::vector<Hash>& blobs) const;
 
  private:
@@ -78,6 +80,8 @@ class TaskRunner {
   std::uint64_t unwritten_bytes_ = 0;
   float window_seconds_ = 0;
   std::int64_t windows_timed_ = 0;
+  std::uint64_t computed_bytes_ = 0;
+  std::uint64_t joined_bytes_ = 0;
   float short_seconds_ = 0;  // since the last window was computed
   CallbackGuard guard_;      // lasts as long as the workers
 };
