@@ -195,7 +195,8 @@ void become_speaker() {
 }
 
 void say_last_words(int signal) {
-  if (getpid() != speaker) {
+  // A job on another thread may have put this handler back after its launch had ended.
+  if (getpid() != speaker || (!has_launch && StopSignals::count() == 0)) {
     std::signal(signal, SIG_DFL);
     raise(signal);
     return;
