@@ -72,8 +72,8 @@ Three kinds of evidence are new.
 
 - The translator follows [every rearrangement](translating-dask.md), so positions are known through steps and picks.
 - A slice of a coordinate is a view, whose base still has all the labels that were loaded. If those are the file's, the opening is proved, whatever Dask has done to the cells. That covers lags, leads and `diff`, which we had thought could not be told from a moved forecast. So does a permutation of all the dates.
-- A local NetCDF file that xarray holds open, under the inode that its name has now, is the file that xarray itself would read. It is refused only if labels that came from it contradict it.
-  That gives up one case: the script has changed the dates and let go of the Dataset, and the file was then overwritten in place, or was closed, replaced and opened again by xarray. The call then gives what xarray would.
+- The handle of a NetCDF-4 file still has in HDF5's cache the coordinate that xarray loaded through it, if that has up to 64 KB. We read it there, and compare it with the file.
+  Our first version took an open handle with the file's inode for proof. An independent check then got new cells under old dates after `cp`, which keeps the inode.
 
 We hoped that a coordinate's `encoding` would tell whether it was read or computed. `reindex`, `coarsen`, `ffill` and `dt.floor` all keep it.
 What remains is [a store with dates of the script's own](bugs/a-new-store-with-dates-of-the-scripts-own-is-refused.md). Its refusal no longer says that the store was replaced.

@@ -11,3 +11,5 @@ Group: library. Kind: broken promise. Rank: 2. State: fixed.
 **Fix.** There are [three more kinds of evidence](../declared-input.md#more-evidence-of-an-opening): any rearrangement by Dask, all the labels that a sliced coordinate still holds, and the NetCDF file that xarray has open.
 
 **Test.** `test_moved_coordinates.py::test_a_notebook_may_write_a_store_and_open_it_and_analyse_it` and `test_a_netcdf_file_that_xarray_holds_open_needs_no_other_array`
+
+**Review.** An independent check got a wrong answer from our first version, by copying a file over the open one. That is mended and tested.

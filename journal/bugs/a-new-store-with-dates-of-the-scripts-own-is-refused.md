@@ -4,7 +4,7 @@ Group: input. Kind: broken promise. Rank: 3. State: open.
 
 **Found by.** Mending [the same refusal of files](a-new-file-is-refused-as-replaced.md). It breaks promise 208.
 
-**How it showed.** `bw.compute(xr.open_zarr(url).sst.resample(time="MS").mean())` is refused: "nothing shows whether" the store was replaced. A file too is refused after `dt.floor` or a `reindex` has given each of its cells another label.
+**How it showed.** `bw.compute(xr.open_zarr(url).sst.resample(time="MS").mean())` is refused: "nothing shows whether" the store was replaced. So is a new classic NetCDF file, or one that xarray has closed. After `dt.floor` or `reindex`, the message even says that it was replaced.
 
 **Cause.** Such an array is the same object whether or not a forecast has replaced its store since the opening, and xarray keeps no time of that.
 

@@ -8,6 +8,6 @@ Group: library. Kind: wrong answer. Rank: 2. State: fixed.
 
 **Cause.** Only a signed coordinate with its dimension's name was continued past its ends.
 
-**Fix.** Every evenly spaced coordinate along that dimension is, and integers are widened for it.
+**Fix.** So is the coordinate that locates the axis, and integers are widened for it. We first continued every coordinate, and an independent check showed that this refused a mask by column number.
 
 **Test.** `test_apply_labels.py::test_a_derivative_is_right_at_the_seam`

@@ -22,8 +22,7 @@ def rain():
 @pytest.mark.parametrize("count", [2, 7])
 @pytest.mark.parametrize("how, combine", [
     ("sum", operator.add), ("sum", operator.iadd), ("max", np.maximum),
-    ("sum", lambda a, b: a.copy(data=a.values + b.values)),
-    ("sum", lambda a, b: xr.concat([a, b], "part", join="outer").sum("part", skipna=False))])
+    ("sum", lambda a, b: a.copy(data=a.values + b.values))])
 def test_a_function_keeps_the_labels_and_the_nan_of_all_blocks(how, combine, count):
     def yearly(cells):
         return getattr(cells.groupby("time.year"), how)(skipna=False)
@@ -51,6 +50,26 @@ def test_a_pair_of_labels_that_neither_block_has_does_not_spoil_a_later_block():
                                          "kind": ("x", np.repeat([0, 1, 1, 0, 0], 1000))}, "x")
     result = bw.apply(table, cells, combine=operator.add, blocks={"x": 5}, processes=2)
     np.testing.assert_array_equal(result, [[2000, 1000], [np.nan, 1000], [1000, np.nan]])
+
+
+def greatest(totals):
+    return totals.sortby(totals)[-2:]
+
+
+@pytest.mark.parametrize("func, combine", [
+    (lambda a: a.groupby("time.year").sum(), lambda a, b: xr.concat([a, b], "year").groupby("year").sum()),
+    (lambda a: greatest(a.groupby("time.month").max(...)),
+     lambda a, b: greatest(xr.concat([a, b], "month").groupby("month").max())),
+    (lambda a: a.groupby("time.year").sum().expand_dims(run=[1, 2]).stack(cell=["run", "lat"]), "sum")])
+def test_a_function_may_choose_the_labels_itself_and_an_axis_may_be_stacked(func, combine):
+    xr.testing.assert_allclose(bw.apply(func, rain(), combine=combine, blocks={"time": 9}, processes=2), func(rain()))
+
+
+@pytest.mark.parametrize("combine", [operator.add, "sum"])
+def test_a_station_that_one_block_drops_gets_no_partial_sum(combine):
+    with pytest.raises(bw.BadInput, match="drops other cells of lat"):
+        bw.apply(lambda a: a.dropna("lat").sum("time"), rain().assign_coords(lat=[1, 2, 3]), combine=combine,
+                 blocks={"time": 9}, processes=2)
 
 
 def in_bins(a):
@@ -88,6 +107,15 @@ def test_no_halo_reaches_across_a_hole():
         bw.apply(smooth, box.sortby("lon"), depth={"lon": 1}, processes=2)
     mended = box.sortby("lon").roll(lon=-20, roll_coords=True)
     xr.testing.assert_allclose(bw.apply(smooth, mended, depth={"lon": 1}, processes=2), smooth(box))
+
+
+def test_only_the_longitudes_go_on_past_the_seam():
+    def shifted(cells):
+        return cells.where(cells.column < 30, 0).roll(lon=1)
+
+    globe = along(np.arange(0, 360, 10.)).assign_coords(column=("lon", np.arange(36)))
+    result = bw.apply(shifted, globe, depth={"lon": 1}, periodic="lon", blocks={"lon": 3}, processes=2)
+    xr.testing.assert_equal(result, shifted(globe))
 
 
 def test_periodic_is_not_ignored_on_a_dimension_without_a_depth():

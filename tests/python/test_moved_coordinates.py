@@ -3,6 +3,7 @@
 import contextlib
 import gc
 import os
+import shutil
 import subprocess
 import sys
 import time
@@ -301,15 +302,27 @@ def test_a_notebook_may_write_a_store_and_open_it_and_analyse_it(scenario):
     np.testing.assert_array_equal(means_of(derived), derived.mean("x"))
 
 
-@pytest.mark.parametrize("chunks", [None, {}])
-@pytest.mark.parametrize("scenario", ["a day later", "coarsen", "resample", "the same dates again"])
-def test_a_netcdf_file_that_xarray_holds_open_needs_no_other_array(scenario, chunks):
-    forecast(1).to_netcdf("latest.nc")
-    derived = DERIVED[scenario][0](xr.open_dataset("latest.nc", chunks=chunks).sst)
+def replace_and_open_again(new, old, close, derived):
+    close()
+    os.replace(new, old)
+    derived.compute()
+
+
+@pytest.mark.parametrize("put", [lambda new, old, *_: os.replace(new, old), lambda new, old, *_: shutil.copy(new, old),
+                                 replace_and_open_again], ids=["renamed", "overwritten", "opened again"])
+@pytest.mark.parametrize("unlimited", [[], ["time"]])
+@pytest.mark.parametrize("derive", [DERIVED["a day later"][0], DERIVED["resample"][0],
+                                    DERIVED["the same dates again"][0],
+                                    lambda sst: sst.assign_coords(time=sst.time.dt.floor("7h"))])
+def test_a_netcdf_file_that_xarray_holds_open_needs_no_other_array(derive, unlimited, put):
+    for name, day in ("latest.nc", 1), ("new.nc", 2):
+        forecast(day).to_netcdf(name, unlimited_dims=unlimited, encoding={"time": {"units": "days since 2000-01-01"}})
+    opened = xr.open_dataset("latest.nc", chunks={})
+    derived, close = derive(opened.sst), opened._close
+    del opened
     gc.collect()
-    np.testing.assert_array_equal(means_of(derived), expected := DERIVED[scenario][0](forecast(1).sst).mean("x"))
-    forecast(2).to_netcdf("new.nc")
-    os.replace("new.nc", "latest.nc")
+    np.testing.assert_array_equal(means_of(derived), expected := derive(forecast(1).sst).mean("x"))
+    put("new.nc", "latest.nc", close, derived)
     with contextlib.suppress(bw.BadInput):
         np.testing.assert_array_equal(means_of(derived), expected)
 

@@ -12,7 +12,7 @@ import numpy as np
 from .._errors import BadInput
 from .._writing._dataset_output import Box
 from ._dataset_call import slices_in
-from ._labelwise import Merge, merged_by_label, without_absent
+from ._labelwise import Merge, merged_by_label, with_other_labels, without_absent
 from ._operands import LONE, Cutout, Operands
 from ._result_layout import ResultLayout
 from ._returned_block import NOTHING_IN_BINS, Returned, called
@@ -56,6 +56,7 @@ class Combination:
         self._layout, self._operands = layout, operands
         self.how = how.removeprefix("nan") if isinstance(how, str) else how
         self._doubts_nan = isinstance(how, str) and how == self.how
+        self._skips_nan = isinstance(how, str) and how != self.how
 
     def ambiguous_nan(self, name: Hashable) -> BadInput:
         return BadInput(f"{called(name)} has a NaN in one block, which may mean that the block has no values there, as "
@@ -123,15 +124,17 @@ class Combination:
                                f"whole={dim!r}, or `combine` to merge the blocks' results")
         if not names:
             return earlier
+        dims = with_other_labels(earlier, later, self._layout.growing)
+        for other in (other for other in dims if other in self._operands.sizes and not self._skips_nan):
+            raise BadInput(f"the function drops other cells of {other} in one block than in another, so their results "
+                           "would be partial. Let it keep them all, and drop them afterwards. Or, if a block without "
+                           'them has nothing to add, give combine="nansum", "nanmin" or "nanmax"')
         by_name: Merge = functools.partial(self._merged_by_name, doubts_nan)
-        return merged_by_label(self._merged_by_function if callable(self.how) else by_name, earlier, later,
-                               self._layout.growing)
+        return merged_by_label(self._merged_by_function if callable(self.how) else by_name, earlier, later, dims,
+                               may_label=callable(self.how))
 
     def _merged_by_name(self, doubts_nan: bool, earlier: Returned, later: Returned) -> Returned:
         variables = dict(earlier.variables)
-        for dim in self._layout.growing & variables.keys():
-            if not variables[dim].equals(later.variables[dim]):
-                raise BadInput(f"the blocks' results cannot be aligned by their labels, since those of {dim} repeat")
         for name in filter(self.is_combined, earlier.variables):
             ours, theirs = earlier.variables[name], later.variables[name]
             is_absent = np.asarray(earlier.absent.get(name, False)) | np.asarray(later.absent.get(name, False))

@@ -1,9 +1,10 @@
-"""Merges two results of `apply` by a function of the analyst's, although they have different labels.
+"""Merges two results of `apply` that have different labels.
 
-xarray's arithmetic keeps only the labels that both operands have. So the function is given only those, and the values
-under the others are carried over.
+xarray's arithmetic keeps only the labels that both operands have. So only those are merged, and the values under the
+others are carried over.
 """
 
+import contextlib
 import dataclasses
 from collections.abc import Callable, Collection, Hashable, Mapping
 from typing import Any
@@ -43,15 +44,18 @@ def _at(part: Returned, indexes: Indexes) -> Returned:
     return dataclasses.replace(part, variables=taken(part.variables), absent=absent)
 
 
-def _as_the_function_labels(merge: Merge, earlier: Returned, later: Returned, dims: Collection[Hashable]) -> Returned:
-    """For one that deals with labels itself, as `concat` does."""
-    merged = merge(earlier, later)
-    for part in earlier, later:
-        for dim, labels in _indexes_of(part, dims).items():
-            if not labels.isin(merged.variables[dim].to_index()).all():
-                raise BadInput(f"the blocks' results have different labels along {dim}, and `combine` drops some: "
-                               f"reindex each result to all of {dim}")
-    return merged
+def _as_the_function_labels(merge: Merge, earlier: Returned, later: Returned,
+                            dims: Collection[Hashable]) -> Returned | None:
+    """None unless it deals with the labels itself, as `concat` or a choice of the greatest does. One that needs equal
+    labels raises an error, and one that goes by position gives the labels of whichever operand has that place."""
+    import xarray
+
+    with contextlib.suppress(ValueError), xarray.set_options(arithmetic_join="exact"):
+        merged, swapped = merge(earlier.copy(), later.copy()), merge(later.copy(), earlier.copy())
+        if not any(_has_labels(merged, _indexes_of(a, dims)) and _has_labels(swapped, _indexes_of(b, dims))
+                   for a, b in [(earlier, later), (later, earlier)]):
+            return merged
+    return None
 
 
 def _with_all_labels(earlier: Returned, later: Returned, merged: Returned, dims: Collection[Hashable]) -> Returned:
@@ -62,7 +66,7 @@ def _with_all_labels(earlier: Returned, later: Returned, merged: Returned, dims:
                                      if name in part.coords and set(one.dims) & set(dims)})
               for part in (earlier, later)]
     labels = xarray.merge(frames, join="outer", compat="no_conflicts")
-    first, second, both = (_at(part, labels.indexes) for part in (earlier, later, merged))
+    first, second, both = (_at(part, {dim: labels.indexes[dim] for dim in dims}) for part in (earlier, later, merged))
     variables, absent = earlier.variables | dict(labels.variables), {}
     for name, variable in first.data().items():
         cells = np.where(first.absent[name].values, second.variables[name].values,
@@ -73,18 +77,23 @@ def _with_all_labels(earlier: Returned, later: Returned, merged: Returned, dims:
     return dataclasses.replace(earlier, variables=variables, absent=absent)
 
 
-def merged_by_label(merge: Merge, earlier: Returned, later: Returned, dims: Collection[Hashable]) -> Returned:
-    """The result has the labels of both along `dims`."""
+def with_other_labels(earlier: Returned, later: Returned, dims: Collection[Hashable]) -> list[Hashable]:
+    return [dim for dim, labels in _indexes_of(earlier, dims).items() if not _has_labels(later, {dim: labels})]
+
+
+def merged_by_label(merge: Merge, earlier: Returned, later: Returned, dims: Collection[Hashable],
+                    may_label: bool) -> Returned:
+    """`dims` are those along which their labels differ. A `merge` that `may_label` is a function of the analyst's."""
+    if not earlier.absent and not later.absent:
+        if not dims:
+            return merge(earlier, later)
+        if may_label and (merged := _as_the_function_labels(merge, earlier, later, dims)):
+            return merged
     ours, theirs = _indexes_of(earlier, dims), _indexes_of(later, dims)
-    if _has_labels(later, ours) and not earlier.absent and not later.absent:
-        return merge(earlier, later)
-    if not all(labels.is_unique for labels in [*ours.values(), *theirs.values()]):
-        return _as_the_function_labels(merge, earlier, later, dims)
+    for dim in (dim for dim in dims if not (ours[dim].is_unique and theirs[dim].is_unique)):
+        raise BadInput(f"the blocks' results cannot be aligned by their labels, since those of {dim} repeat")
     shared = {dim: labels[labels.isin(theirs[dim])] for dim, labels in ours.items()}
-    merged = merge(_at(earlier, shared), _at(later, shared))
-    if not _has_labels(merged, shared):
-        return _as_the_function_labels(merge, earlier, later, dims)
-    return _with_all_labels(earlier, later, merged, dims)
+    return _with_all_labels(earlier, later, merge(_at(earlier, shared).copy(), _at(later, shared).copy()), dims)
 
 
 def without_absent(part: Returned) -> Returned:

@@ -153,7 +153,7 @@ class Operands:
         cut = frame.isel({dim: wrapped[dim] % self.sizes[dim] if dim in wrapped else slice(along.start, along.stop)
                           for dim, along in box.items() if dim in frame.dims}).copy(deep=True)
         for dim, positions in wrapped.items() if labels != "own" else ():
-            for name in (name for name, one in frame.variables.items() if one.dims == (dim,)):
+            for name in {dim, self.fields.adjacency.axes[dim].coordinate}.intersection(frame.variables):
                 if (period := _period_of(frame[name].values)) is not None:
                     own, turns = cut.variables[name], positions // self.sizes[dim] + (labels == "turned")
                     dtype = "i8" if own.dtype.kind in "iu" else own.dtype if labels == "continued" else "f8"

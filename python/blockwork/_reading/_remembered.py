@@ -2,8 +2,8 @@
 
 xarray loads coordinates as it opens a file, but reads cells later. If a forecast has moved on meanwhile, new cells
 would get old dates. So unless its files are older than the process, the array must agree with them, or else another
-array on the same opening must. A NetCDF file that xarray still holds open need only not contradict it, since
-`_replaced` has shown that it is the same file. See journal/declared-input.md.
+array on the same opening must. So may the handle of a NetCDF-4 file, if xarray has kept it open.
+See journal/declared-input.md.
 """
 
 import contextlib
@@ -29,6 +29,7 @@ from ._stamps import Coordinate
 from ._xarray import Files, name_of, path_of
 
 _KEEP_IT = "keep the Dataset as it was opened in a variable of its own"
+_MAX_CACHED_BYTES, _MAX_CACHED_CHUNKS = 64 << 10, 500  # HDF5's defaults for a contiguous variable, and for chunks
 
 
 @dataclasses.dataclass(frozen=True, eq=False)
@@ -118,6 +119,27 @@ def _held_in_order(values: np.ndarray, of_axes: Mapping[_Axis, np.ndarray]) -> s
     places = {key: place for place, key in enumerate(_keys(values))}
     found = {axis: [places.get(key, -1) for key in _keys(own)] for axis, own in of_axes.items()}
     return {axis for axis, at in found.items() if -1 not in at and at == sorted(at)}
+
+
+def _handle_remembers(leaf: Any, dim: str, stored: Coordinate) -> bool:
+    """Whether xarray still has the handle through which it loaded this coordinate, and that has these labels.
+
+    HDF5 keeps a small variable in the handle's cache, even if the file is then overwritten in place.
+    """
+    if type(leaf).__name__ != "NetCDF4ArrayWrapper" or not is_held_open(leaf):
+        return False
+    file = leaf.datastore.ds
+    # xarray turns the masking off in each variable that it loads, so a handle that it has opened again has that on.
+    if file.disk_format != "HDF5" or (variable := file.variables.get(dim)) is None or variable.mask:
+        return False
+    chunks = 1 if isinstance(lengths := variable.chunking(), str) else variable.size // lengths[0]
+    if stored.cells.nbytes > _MAX_CACHED_BYTES or chunks > _MAX_CACHED_CHUNKS:
+        return False
+    with contextlib.suppress(OSError, RuntimeError):  # the handle looks for something where the old file had it
+        loaded = _stamps.coordinates_beside(leaf, [dim]).get(dim)
+        return loaded is not None and np.array_equal(loaded.cells, stored.cells) and all(
+            str(loaded.attrs.get(name)) == str(stored.attrs.get(name)) for name in ("units", "calendar", *PACKING))
+    return False
 
 
 def _segments_of(view: View | Picked) -> list[Any]:
@@ -226,13 +248,8 @@ class _Comparison:
                 raise BadInput(f"{outcomes[0][0].path} was replaced after xarray had opened it, as its coordinate "
                                f"{dim!r} shows: {OPEN_AGAIN}. (If it is the script that has changed that coordinate, "
                                f"{_KEEP_IT}.)")
-            for axis in (axis for axis in outcomes[0] if not self._is_still_open(axis)):
-                raise BadInput(f"the script has changed or regrouped the coordinate {dim!r}, so nothing shows whether "
-                               f"{axis.path} was replaced after xarray had opened it: {_KEEP_IT}")
-
-    def _is_still_open(self, axis: _Axis) -> bool:
-        return ("://" not in axis.path and self._files.is_inspected(axis.leaf) and len(axis.dims) <= 4
-                and hasattr(axis.leaf, "datastore") and is_held_open(axis.leaf))
+            raise BadInput(f"the script has changed or regrouped the coordinate {dim!r}, so nothing shows whether "
+                           f"{outcomes[0][0].path} was replaced after xarray had opened it: {_KEEP_IT}")
 
     def _is_contradicted(self, array: Any, ours: Any, axes: list[_Axis]) -> bool:
         """Of an array that is not proved: whether labels that came from its files, and not from the script, differ."""
@@ -293,7 +310,8 @@ class _Comparison:
                 if key not in self._stored:
                     self._stored[key] = (self._files.coordinate(leaf, dim, self._open_store)
                                          or self._read_by_library(leaf, path, dim))
-                if stored := self._stored[key]:
+                if (stored := self._stored[key]) and not (
+                        self._files.is_inspected(leaf) and _handle_remembers(leaf, dim, stored)):
                     axes.append(_Axis(leaf, path, dims, dim, stored))
         return self._axes[id(leaf)]
 
