@@ -92,11 +92,22 @@ def test_a_short_first_step_does_not_quietly_end_all_tracks():
             bw.label(u, above=0.2, track="time", processes=1)
 
 
-@pytest.mark.known_issue("appended-hours-are-stored-as-fractions-of-days")
-def test_appended_files_in_other_units_keep_their_dates_exactly():
-    record = sea().expand_dims(time=pd.date_range("2020-01-01 23:00", periods=25, freq="h"))
-    for number, part in enumerate([slice(1), slice(1, None)]):
+def append_in_parts(times, cuts):
+    """Returns the times of the outputs, as they are stored."""
+    record = sea().expand_dims(time=times)
+    for number, part in enumerate(np.split(np.arange(len(times)), cuts)):
         record.isel(time=part).to_netcdf(f"sea{number}.nc")
-        census("sea?.nc", output="eddies.nc", append=True)
-    stored = xr.load_dataset("eddies.nc", decode_times=False).time
-    assert (stored == stored.round()).all()
+        census("sea?.nc", output="eddies.nc", labels="labels.zarr", append=True)
+    return [xr.load_dataset(path, decode_times=False)[["time"]] for path in ("eddies.nc", "labels.zarr")]
+
+
+def test_hours_are_appended_exactly_to_a_lone_snapshot():
+    times = pd.date_range("2020-01-01 23:00", periods=25, freq="h")
+    for stored in append_in_parts(times, [1, 2]):
+        np.testing.assert_array_equal(xr.decode_cf(stored).time, times)
+
+
+@pytest.mark.known_issue("appended-hours-are-stored-as-fractions-of-days")
+def test_hours_are_appended_exactly_to_several_days():
+    for stored in append_in_parts(DAYS[:2].append(pd.date_range(DAYS[2], periods=9, freq="h")), [2]):
+        assert (stored.time == stored.time.round()).all()

@@ -78,6 +78,9 @@ void Joining::convert_times(Axes& axes) const {
   }
   axes.time.units = note.time_units;
   axes.calendar = note.calendar;
+  // xarray stores a lone snapshot as 0 days. The rows that are kept then hold in any unit.
+  if (note.now.snapshots == 1 && note.first_time == 0)
+    bw::make_times_exact(axes.time.values, axes.time.units, axes.calendar);
 }
 
 std::int64_t Joining::find_start(const Extent& base, const Axes& axes) const {
