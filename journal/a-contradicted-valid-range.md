@@ -33,3 +33,7 @@ A file whose masked land lies outside its range takes the slow path in each row 
 ## Details
 - `--apply-valid-range` is not among the settings that an append compares. A job that succeeds without it gives the same result with it, and a record of 66255f74 can so be extended.
 - `bw.census` of a Dataset looks in its files for land that xarray has given a value. A first version opened those with the range ignored, which would have dropped that refusal. It applies the range.
+
+## What a review found
+- A nightly append that met its first stale range could not take the remedy, since `--ignore-valid-range` was another setting. The note now says `in_range` if the option would have changed nothing. Records of 66255f74 lack that, since they may have masked values.
+- Values that are land on either reading were refused: a mask's own 0, coordinates of -999, and a measured 0 under `--zero-is-land`. They now pass.

@@ -8,6 +8,6 @@ Group: input. Kind: wrong answer. Rank: 1. State: fixed.
 
 **Cause.** "1950" was read as day 19 and a zone of 50 hours.
 
-**Fix.** A zone needs a sign or a space before it, and every field is checked. Other units name no dates.
+**Fix.** A zone needs a sign or a space before it, and every field is checked. Other units name no dates, and the census says so. A first version also rejected a day that the calendar lacks; a review showed that this took the dates from `360_day` records with an epoch of 31 December, so that counts on into the next month again.
 
 **Test.** `test_census_times.py::test_an_epoch_gives_its_own_dates_or_none`

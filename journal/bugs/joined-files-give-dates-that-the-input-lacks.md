@@ -8,6 +8,6 @@ Group: input. Kind: wrong answer. Rank: 1. State: fixed.
 
 **Cause.** The outputs stored hours as fractions of a day.
 
-**Fix.** Converted times that are inexact are counted in a unit in which they are whole.
+**Fix.** Converted times that are inexact are counted in a unit in which they are whole. A review found that an append then rounded them twice on the way back to the record's days. It now divides, and a record of one snapshot takes the new unit. [Longer records](appended-hours-are-stored-as-fractions-of-days.md) keep their unit.
 
 **Test.** `test_census_times.py::test_files_in_different_units_keep_their_dates_exactly`

@@ -32,7 +32,7 @@ class Plane {
     // The valid range is checked by the job, which knows where the land is.
     cells_ = all.sample<double>(
         {{0, 0, first_row, first_column}, {1, 1, first_row + rows, first_column + columns}},
-        [](const Coords&) { return false; });
+        [](const Coords&, double) { return false; });
     values_ = cells_.values();
   }
 
@@ -151,7 +151,8 @@ bool lies_on_land(const Plane& faces, double value, const Variable& mask) {
   const std::int64_t west = faces.first_column;
   const std::int64_t east = std::min(west + faces.columns, mask.shape()[3]);
   if (end <= faces.first_row) return false;
-  const Array<double> sea = mask.sample<double>({{0, 0, faces.first_row, west}, {1, 1, end, east}});
+  const Array<double> sea = mask.sample<double>({{0, 0, faces.first_row, west}, {1, 1, end, east}},
+                                                ModelGrid::is_sea_in_mask);
   std::int64_t majority = 0;
   for (std::int64_t j = faces.first_row; j < end; ++j) {
     for (std::int64_t i = west; i < east; ++i) {

@@ -19,8 +19,8 @@ using enum ModelAxes::Axis;
 std::int64_t end_with_more_sea(const Variable& mask) {
   const Coords shape = mask.shape();
   const auto sea_at = [&](std::int64_t k) {
-    const Array<float> level =
-        mask.sample({{0, k, 0, 0}, {1, k + 1, shape[y_axis], shape[x_axis]}});
+    const Array<float> level = mask.sample({{0, k, 0, 0}, {1, k + 1, shape[y_axis], shape[x_axis]}},
+                                           ModelGrid::is_sea_in_mask);
     return std::ranges::count_if(level.values(), [](float value) { return value >= 0.01F; });
   };
   const std::int64_t last = shape[depth_axis] - 1;
@@ -62,7 +62,7 @@ bool any_value(const Variable& values, std::int64_t levels, const auto& holds) {
     const auto in_strip = [&](std::int64_t first, std::int64_t end) {
       const Array<double> strip =
           values.sample<double>({{0, k, first, 0}, {1, k + 1, end, values.shape()[x_axis]}},
-                                [](const Coords&) { return false; });
+                                [](const Coords&, double) { return false; });
       return std::ranges::any_of(strip.values(), holds);
     };
     if (any_strip(values.shape()[y_axis], in_strip)) return true;
@@ -101,7 +101,8 @@ bool has_same_sea(const Variable& ours, const Variable& theirs) {
   const auto is_sea = [](double value) { return value >= 0.01; };
   const Coords shape = ours.shape();
   const auto plane = [&](const Variable& mask, std::int64_t t, std::int64_t k) {
-    return mask.sample<double>({{t, k, 0, 0}, {t + 1, k + 1, shape[y_axis], shape[x_axis]}});
+    return mask.sample<double>({{t, k, 0, 0}, {t + 1, k + 1, shape[y_axis], shape[x_axis]}},
+                               ModelGrid::is_sea_in_mask);
   };
   for (std::int64_t k = 0; k < shape[depth_axis]; ++k) {
     const Array<double> own = plane(ours, 0, k);

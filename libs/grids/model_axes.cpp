@@ -25,10 +25,10 @@ void for_each_run(const Coordinate1D& axis, std::int64_t first, std::int64_t end
 
 Variable::CellFilter StoredPart::as_stored(const Variable::CellFilter& filter) const {
   if (!filter) return {};
-  return [&filter, rows = row_shift, columns = column_shift](Coords cell) {
+  return [&filter, rows = row_shift, columns = column_shift](Coords cell, double value) {
     cell[y_axis] += rows;
     cell[x_axis] += columns;
-    return filter(cell);
+    return filter(cell, value);
   };
 }
 

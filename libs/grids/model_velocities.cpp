@@ -79,7 +79,8 @@ void apply_mask(const ModelAxes& axes, const Variable& mask, Array<float>& u) {
     box.lower[axis] = 0;
     box.upper[axis] = 1;
   }
-  const auto sea = read_wrapped<double>(axes, mask, box, [](double value) { return value; });
+  const auto sea = read_wrapped<double>(
+      axes, mask, box, [](double value) { return value; }, ModelGrid::is_sea_in_mask);
   for_each_row(cells, [&](std::int64_t t, std::int64_t k, std::int64_t j) {
     for (std::int64_t i = cells.lower[x_axis]; i < cells.upper[x_axis]; ++i) {
       if (!(sea(0, has_levels ? k : 0, j, i) >= 0.01)) u(t, k, j, i) = NAN;
@@ -149,7 +150,8 @@ Variable::CellFilter ModelGrid::sea_filter(std::size_t field, const Box& box) co
   // A face lies between the cell that has its indices and the one `across` from that.
   const auto axis = field == 0 ? x_axis : y_axis;
   const int across = stagger == Stagger::none ? 0 : stagger == Stagger::after ? 1 : -1;
-  return [=, this, sea = std::optional<Array<float>>()](const Coords& cell) mutable {
+  return [=, this, sea = std::optional<Array<float>>()](const Coords& cell, double value) mutable {
+    if (zero_is_land && has_heights() && value == 0) return false;
     if (!sea) {
       Box cells = box;
       (across < 0 ? cells.lower : cells.upper)[axis] += across;

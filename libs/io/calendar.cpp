@@ -116,8 +116,8 @@ std::optional<TimeOrigin> parse_epoch(const std::string& units, const std::strin
   const Date origin{whole(2), whole(3), whole(4)};
   const std::optional<double> unit = seconds_in(parts[1], *calendar);
   if (!unit || origin.month < 1 || origin.month > 12 || origin.day < 1) return std::nullopt;
-  if (date_of(day_number(origin, *calendar), *calendar) != origin || whole(5) > 24 ||
-      whole(6) > 59 || whole(7) > 60 || whole(9) > 14 || whole(10) > 59) {
+  if (origin.day > 31 || whole(5) > 24 || whole(6) > 59 || whole(7) > 60 || whole(9) > 14 ||
+      whole(10) > 59) {
     return std::nullopt;
   }
 
@@ -151,8 +151,12 @@ std::optional<io::Conversion> io::time_conversion(const TimeUnits& from, const T
 bool convert_times(std::span<double> times, const std::string& units, const std::string& calendar,
                    const std::string& new_units, const std::string& new_calendar) {
   const auto convert = io::time_conversion({units, calendar}, {new_units, new_calendar});
-  if (convert) std::ranges::transform(times, times.begin(), *convert);
-  return convert.has_value();
+  if (!convert) return false;
+  // Dividing by 24 rounds once, and multiplying by a 24th twice.
+  const double divisor = std::round(1 / convert->scale);
+  const bool divides = convert->offset == 0 && divisor > 1 && 1 / divisor == convert->scale;
+  for (double& time : times) time = divides ? time / divisor : (*convert)(time);
+  return true;
 }
 
 double make_times_exact(std::span<double> times, std::string& units, const std::string& calendar) {

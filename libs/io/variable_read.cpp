@@ -4,6 +4,8 @@
 
 #include <algorithm>
 #include <blockwork/detail/worker_context.hpp>
+#include <blockwork/io/description.hpp>
+#include <cmath>
 #include <mutex>
 
 #include "base/threads.hpp"
@@ -110,6 +112,13 @@ void unpack_rows(const Variable& variable, const Variable::CellFilter& matters, 
     variable.check_valid_range(row.encoding, row.stored.data(), row.first, row.count, matters);
 }
 
+// Whether a value outside its range is what models write for land that they left out. The range of
+// a longitude has been widened by a turn, and so holds all true ones.
+bool is_no_position(std::optional<Angle> angle, double value) {
+  return angle == Angle::longitude ||
+         (angle && (std::abs(value) > 90.001 || value == 0 || value == -1));
+}
+
 template <class Word>
 void swap_bytes(const std::byte* stored, std::int64_t count, std::byte* out) {
   for (std::int64_t i = 0; i < count; ++i) {
@@ -123,10 +132,12 @@ void swap_bytes(const std::byte* stored, std::int64_t count, std::byte* out) {
 void Variable::check_valid_range(const Encoding& encoding, const std::byte* stored,
                                  const Coords& first, std::int64_t count,
                                  const CellFilter& matters) const {
+  const std::optional<Angle> angle =
+      written_units(info()).empty() ? std::nullopt : angle_of(info());
   for (const auto& [index, value] : encoding.contradictions(stored, count)) {
     Coords cell = first;
     cell[cell.size() - 1] += index;
-    if (matters && !matters(cell)) continue;
+    if (is_no_position(angle, value) || (matters && !matters(cell, value))) continue;
     const double one = encoding.valid_min * encoding.scale + encoding.offset;
     const double other = encoding.valid_max * encoding.scale + encoding.offset;
     io::refuse(

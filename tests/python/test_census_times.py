@@ -48,7 +48,8 @@ def test_a_date_without_dashes_is_not_taken_for_a_number():
 
 
 @pytest.mark.parametrize("epoch, dates", [
-    ("01-01-1950", []), ("1950-02-30", []), ("1950-01-01 25:00", []), ("1950-01-01 00:00 +50", []),
+    ("01-01-1950", []), ("01-01-50", []), ("1950-02-30", ["1950-03-03T00:00:00"]),
+    ("1950-01-01 00:61", []), ("1950-01-01 25:00", []), ("1950-01-01 00:00 +50", []),
     ("1950-01-01 0630", ["1950-01-02T06:30:00"]), ("1950-1-1 6:00:00 -1:30", ["1950-01-02T07:30:00"]),
     ("1950-01-01 00:00:00 0:00", ["1950-01-02T00:00:00"])])
 def test_an_epoch_gives_its_own_dates_or_none(epoch, dates):
@@ -111,3 +112,8 @@ def test_hours_are_appended_exactly_to_a_lone_snapshot():
 def test_hours_are_appended_exactly_to_several_days():
     for stored in append_in_parts(DAYS[:2].append(pd.date_range(DAYS[2], periods=9, freq="h")), [2]):
         assert (stored.time == stored.time.round()).all()
+
+
+def test_times_that_name_no_dates_are_announced(capfd):
+    write_times([1.0], "days since 01-01-1950")
+    assert "date" not in census() and "'days since 01-01-1950' name none" in capfd.readouterr().err

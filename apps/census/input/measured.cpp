@@ -49,15 +49,16 @@ bw::Values read_velocity(Source& source, int component, const bw::Box& slice) {
 
 }  // namespace
 
-bw::Values read_measured(Source& source, const MeasuredField& field, const bw::Box& slice) {
+bw::Values read_measured(Source& source, const MeasuredField& field, const bw::Box& slice,
+                         bool zero_is_land) {
   if (!field.values) return read_velocity(source, field.name == "u" ? 0 : 1, slice);
   std::vector<float> velocities;  // which show the land, and are read only if that is asked for
-  const bw::Variable::CellFilter is_sea = [&](const bw::Coords& cell) {
+  const bw::Variable::CellFilter is_sea = [&](const bw::Coords& cell, double /*value*/) {
     const Rect rect = Rect::of(slice);
     if (velocities.empty()) {
       velocities.resize(2 * rect.cells());
-      unpack_rect(*source.open(slice, slice.lower[time_axis]), slice.lower[depth_axis], rect, false,
-                  {velocities.data(), &velocities[rect.cells()]});
+      unpack_rect(*source.open(slice, slice.lower[time_axis]), slice.lower[depth_axis], rect,
+                  zero_is_land, {velocities.data(), &velocities[rect.cells()]});
     }
     return !std::isnan(velocities[(cell[y_axis] - rect.first_row) * rect.columns + cell[x_axis] -
                                   rect.first_column]);

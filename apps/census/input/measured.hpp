@@ -9,7 +9,8 @@
 namespace census {
 
 // The values of a box of one level and one snapshot of the grid, with NaN where they are missing.
-bw::Values read_measured(Source& source, const MeasuredField& field, const bw::Box& slice);
+bw::Values read_measured(Source& source, const MeasuredField& field, const bw::Box& slice,
+                         bool zero_is_land);
 
 // A hint that these cells of all the source's measured variables will be read soon.
 void prefetch_measured(const Source& source, const bw::Box& box);

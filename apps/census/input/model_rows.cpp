@@ -88,6 +88,7 @@ void ModelRows::check_valid_range(const std::byte* stored, std::int64_t row, std
     if (&variable_ == &model_.fields[field].values)
       is_in_sea_ = model_.sea_filter(field, selected_);
   }
+  if (!is_in_sea_) is_in_sea_ = ModelGrid::is_sea_in_mask;
   const Part& part = *std::ranges::find_if(parts_, [&](const Part& one) {
     return one.rect.intersect({row, column, 1, 1}).cells() > 0;
   });

@@ -189,6 +189,8 @@ struct ModelGrid {
   // For such a box of a field's cells or faces: which are not on land by the mask or for want of a
   // position. It reads those only when it is first asked, and must not outlive this model.
   Variable::CellFilter sea_filter(std::size_t field, const Box& box) const;
+  // The same for the mask itself, whose other values are land whether or not they are missing.
+  static bool is_sea_in_mask(const Coords& /*cell*/, double value) { return value >= 0.01; }
 };
 
 // Reads headers and a sample of the coordinates, and no velocities. Call it before the job runs.

@@ -73,7 +73,7 @@ class Variable {
   static constexpr int new_axis = -1;
   // Says whether a cell's value matters, as one on land does not. It is asked only about cells that
   // contradict the valid range, which are NaN if they do not matter. Without one, all cells matter.
-  using CellFilter = std::function<bool(const Coords&)>;
+  using CellFilter = std::function<bool(const Coords&, double value)>;
 
   explicit Variable(std::shared_ptr<const io::VariableLayout> layout);
 
