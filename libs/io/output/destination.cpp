@@ -12,7 +12,6 @@
 #include "io/output/provenance.hpp"
 #include "io/output/replacing.hpp"
 #include "io/output/succession.hpp"
-#include "objects/request.hpp"
 #include "objects/url.hpp"
 
 namespace bw::io {
@@ -121,11 +120,6 @@ Attributes Destination::with_provenance(Attributes attributes) const {
   for (auto& [name, text] : texts_of(provenance_)) attributes[name] = text_attribute(text);
   if (!succession_.note.empty()) attributes[note_attribute] = text_attribute(succession_.note);
   return attributes;
-}
-
-// On a slow link, one request may take longer than a writer is allowed to stall.
-std::uint64_t Destination::progress() const {
-  return progress_ + (is_in_bucket() ? objects::progress_of_large_transfers() : 0);
 }
 
 void Destination::fail(std::string_view reason) const {

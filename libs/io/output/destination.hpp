@@ -71,7 +71,7 @@ class Destination {
 
   // For Output::progress. Any thread may call these.
   void count_progress() const { ++progress_; }
-  std::uint64_t progress() const;
+  std::uint64_t progress() const { return progress_; }
 
   // These throw JobFailed with the name of the output.
   [[noreturn]] void fail(std::string_view reason) const;
