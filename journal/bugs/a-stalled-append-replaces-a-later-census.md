@@ -13,3 +13,5 @@ Group: output. Kind: lost data. Rank: 1. State: fixed.
 **Test.** `test_rival_jobs.py::test_a_job_that_is_stopped_at_each_step_of_publishing_while_another_runs`
 
 **Cost.** Each output lists its folder a few more times.
+
+**Review.** The first fix gave the mark another name, so the writers of 66255f74 were not withdrawn. It begins as theirs does again.

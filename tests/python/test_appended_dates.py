@@ -73,6 +73,37 @@ def test_a_record_is_begun_anew_only_from_files_that_have_all_its_days(jobs, gon
     record.assert_reaches(9)
 
 
+def test_without_dates_they_must_be_the_same_files(jobs):
+    record = Record(jobs, options="--ignore-dates", days=[0] * 12)
+    record.run(0, 5)
+    remove(jobs.folder / record.names[2])
+    record.assert_refuses("without dates nothing shows", 4, 9)
+    record.run(0, 5)
+    record.assert_reaches(5)
+
+
+def test_days_whose_dates_no_note_lists_are_counted(jobs):
+    record = Record(jobs, shape=(16, 1, 16, 24))
+    record.words = lambda first, end: ["census", *record.files[first:end], "-o eddies.csv --links links.csv"]
+    record.run(0, 15, faults="")
+    for label in jobs.folder.glob(".seal-*"):
+        label.write_text(label.read_text().replace('"runs"', '"none"'))
+    remove(jobs.folder / "eddies.csv")
+    record.assert_refuses("some date before 2001-01-06", *give(record, record.files, [0, 1, *range(3, 16)]))
+
+
+@pytest.mark.parametrize("resumes", [False, True])
+def test_a_job_that_is_killed_while_it_makes_all_outputs_again(jobs, resumes):
+    record = Record(jobs)
+    record.run(0, 4, faults="")
+    remove(jobs.folder / record.names[2])
+    killed = record.start(0, 6, faults="DRAFT_DIE_AT_EXCHANGE=1")
+    assert killed.wait() < 0
+    (jobs.resume(killed) if resumes else record.start(0, 6)).outcome()
+    record.run(5, 7)
+    record.assert_reaches(7)
+
+
 @pytest.mark.parametrize("chunks", [None, {}])
 def test_the_labels_of_another_dataset_are_not_extended(tmp_path, chunks):
     ocean = xr.open_dataset(swirls((5, 1, 30, 40)).write(tmp_path / "ocean.nc"), chunks=chunks)

@@ -292,7 +292,8 @@ def test_a_machine_of_the_first_job_that_returns_keeps_what_was_appended(jobs, s
     assert [node.wait() for node in [start_node(name, program, machines=2) for name in "ab"]] == [0, 0]
     record.run(4, 9)
     for name in "ab":
-        assert start_node(name, program, machines=2).wait() == 1
+        node = start_node(name, program, machines=2)
+        assert node.wait() == 1 and "is no longer what this call wrote" in node.stderr, node.stderr
     record.assert_reaches(9)
 
 

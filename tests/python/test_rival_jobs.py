@@ -101,6 +101,19 @@ def test_an_append_that_is_killed_at_each_step_on_nfs(jobs, monkeypatch, table, 
     record.assert_reaches(step + 1)
 
 
+def test_a_writer_of_the_second_release_is_withdrawn_too(jobs):
+    record = catalog_alone(jobs)
+    record.run(0, 2)
+    late = record.start(0, 4, "--append --failure-timeout 60", "DRAFT_STOP_AT_NAME=stopped")
+    assert has_stopped(jobs, late)
+    mark, = jobs.folder.glob(".blockwork-*/attempt-*/publishing*")
+    mark.rename(mark.with_name("publishing-0123abcd"))
+    record.run(0, 6)
+    os.kill(late.process.pid, signal.SIGCONT)
+    assert late.wait() == 1
+    record.assert_reaches(6)
+
+
 def test_what_a_writer_has_replaced_does_not_come_back(jobs):
     record = catalog_alone(jobs)
     record.run(0, 2, faults="")

@@ -66,6 +66,13 @@ std::string way_to_catalog(const std::string& from, const std::string& catalog) 
   return text;
 }
 
+std::optional<std::string> origin_before_remaking(const Note& remade, const Note& other) {
+  const std::string& earlier = remade.earlier_origin;
+  if (earlier.empty() || (earlier != other.origin && earlier != other.earlier_origin))
+    return std::nullopt;
+  return earlier;
+}
+
 }  // namespace
 
 Appender::Appender(bool appends, std::vector<OutputPaths> paths, const Criteria& criteria,
@@ -102,9 +109,13 @@ void Appender::find(const std::string& path, const std::string& catalog, const S
                                  note.catalog));
   }
   if (!behind_path_.empty() && note.origin != behind_.origin) {
-    refuse_to_append(path, fmt::format("it was begun from other files than {}; run on the whole "
-                                       "record without --append",
-                                       behind_path_));
+    shared_origin_ = origin_before_remaking(note, behind_);
+    if (!shared_origin_) shared_origin_ = origin_before_remaking(behind_, note);
+    if (!shared_origin_) {
+      refuse_to_append(path, fmt::format("it was begun from other files than {}; run on the whole "
+                                         "record without --append",
+                                         behind_path_));
+    }
   }
   if (behind_path_.empty() || note.now.snapshots < behind_.now.snapshots) {
     behind_path_ = path;
@@ -161,7 +172,8 @@ std::int64_t Appender::snapshots_to_skip(Axes& axes) {
   const bool all_exist = std::ranges::all_of(earlier_, [](auto& one) { return !!one.second.note; });
   const std::optional<Extent> repeated = base_of_repeated_job(axes);
   repeats_ = repeated.has_value();
-  base_ = all_exist ? repeated.value_or(common_base()) : Extent();
+  has_telling_dates_ = !axes.time.values.empty() && !ignores_dates_;
+  base_ = all_exist && !shared_origin_ ? repeated.value_or(common_base()) : Extent();
   check_outputs_agree();
   const std::int64_t start = joining().find_start(base_, axes);
   has_skipped_ = start > 0;
@@ -187,6 +199,12 @@ bool Appender::accept_input(const Source& source, const std::string& identity) {
   for (const auto& [path, stamp] : source.rereadable().inspected)
     numbers.insert(numbers.end(), {stamp.bytes, stamp.modified_ns});
   input_ = digest_of(numbers);
+  if (!behind_path_.empty() && base_.snapshots == 0 && !repeats_ && !has_telling_dates_ &&
+      input_ != behind_.input) {
+    refuse_to_append(behind_path_,
+                     "another of its outputs is missing, and without dates nothing shows that the "
+                     "files have all of its snapshots; run on the whole record without --append");
+  }
   return !repeats_ || input_ == behind_.input;
 }
 
@@ -217,16 +235,17 @@ std::string Appender::announcement() const {
 }
 
 void Appender::check_outputs_agree() const {
-  const auto is_at_base = [&](const auto& one) {
-    return one.second.note.value_or(Note()).now == base_;
-  };
+  const auto at_base = std::ranges::find_if(
+      earlier_, [&](const auto& one) { return one.second.note.value_or(Note()).now == base_; });
   for (const auto& [path, one] : earlier_) {
     if (!one.note || one.note->now == base_ || one.note->before == base_) continue;
-    refuse_to_append(
-        path, fmt::format("it has {} snapshots, and does not go with {}, which has {}; "
-                          "run on the whole record without --append",
-                          one.note->now.snapshots,
-                          std::ranges::find_if(earlier_, is_at_base)->first, base_.snapshots));
+    const std::string other =
+        at_base == earlier_.end()
+            ? "its other outputs"
+            : fmt::format("{}, which has {}", at_base->first, base_.snapshots);
+    refuse_to_append(path, fmt::format("it has {} snapshots, and does not go with {}; "
+                                       "run on the whole record without --append",
+                                       one.note->now.snapshots, other));
   }
 }
 
@@ -243,6 +262,7 @@ Note Appender::note_for(std::size_t cutoff, const Input& input) const {
   if (appends_) note.before = base_;
   if (paths_[cutoff].labels || paths_[cutoff].links)
     note.origin = base_.snapshots > 0 ? behind_.origin : input_;
+  if (base_.snapshots == 0) note.earlier_origin = shared_origin_.value_or(behind_.origin);
   if (appends_) note.input = input_;
   note.runs = runs_;
   for (const auto& [path, one] : earlier_) {
@@ -286,7 +306,8 @@ void Appender::prepare(Outputs& outputs, std::size_t cutoff, const Input& input)
     if (appends_) {
       made.replaced_stamp = earlier_.at(path).stamp;
       Note lasting = note;
-      lasting.origin = lasting.input = "";  // a resume may be given copies of the files
+      lasting.origin = lasting.earlier_origin = lasting.input =
+          "";                // a resume may be given copies of the files
       lasting.runs.clear();  // and may find fewer of these in its own note than in the earlier one
       made.note_in_fingerprint = lasting.text();
     }

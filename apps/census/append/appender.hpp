@@ -51,13 +51,16 @@ class Appender {
   std::map<std::string, Earlier> earlier_;  // by path
   std::string behind_path_;                 // of the outputs that exist, the one with the least
   Note behind_;
+  // If a killed job has made only some of the outputs again: the origin that all of them had.
+  std::optional<std::string> shared_origin_;
 
-  Extent base_;               // that the job goes on from
-  Extent end_;                // and that it will reach
-  std::vector<Run> runs_;     // of the times up to that
-  std::string input_;         // its digest, once that is known
-  bool repeats_ = false;      // the job that wrote the outputs
-  bool has_skipped_ = false;  // some snapshots of the files
+  Extent base_;                     // that the job goes on from
+  Extent end_;                      // and that it will reach
+  std::vector<Run> runs_;           // of the times up to that
+  std::string input_;               // its digest, once that is known
+  bool repeats_ = false;            // the job that wrote the outputs
+  bool has_telling_dates_ = false;  // the files have times, and those are not ignored
+  bool has_skipped_ = false;        // some snapshots of the files
 };
 
 }  // namespace census

@@ -51,6 +51,7 @@ std::string Note::text() const {
   if (before) all.update({{"before", *before}, {"tracks", tracks}});
   if (!catalog.empty()) all["catalog"] = catalog;
   if (!origin.empty()) all["origin"] = origin;
+  if (!earlier_origin.empty()) all["earlier_origin"] = earlier_origin;
   if (!input.empty()) all["input"] = input;
   // A CSV in a bucket has room for a note of 1,500 bytes.
   std::int64_t room = 1480 - std::ssize(without_blanks(all));
@@ -72,6 +73,7 @@ Note Note::parse(const std::string& text, const std::string& path) try {
   if (all.contains("before")) note.before = all.at("before").get<Extent>();
   note.catalog = all.value("catalog", "");
   note.origin = all.value("origin", "");
+  note.earlier_origin = all.value("earlier_origin", "");
   note.input = all.value("input", "");
   for (const auto& run : all.value("runs", nlohmann::json::array()))
     note.runs.push_back({run.at(0), run.at(1), run.at(2)});

@@ -46,10 +46,11 @@ struct Note {
   // Only if --append wrote it: what it went on from, and a digest of the tracks that it continued.
   std::optional<Extent> before{};
   std::string tracks{};
-  std::string catalog{};    // only of labels and links: the way from their folder to it
-  std::string origin{};     // only if there are such: a digest of the input of the first census
-  std::string input{};      // a digest of the input of the job that wrote it
-  std::vector<Run> runs{};  // the times of the last snapshots; the text has as many as fit
+  std::string catalog{};  // only of labels and links: the way from their folder to it
+  std::string origin{};   // only if there are such: a digest of the input of the first census
+  std::string earlier_origin{};  // only if the job made all outputs again: the one that they had
+  std::string input{};           // a digest of the input of the job that wrote it
+  std::vector<Run> runs{};       // the times of the last snapshots; the text has as many as fit
 
   std::string text() const;
   static Note parse(const std::string& text, const std::string& path);  // throws bw::BadInput

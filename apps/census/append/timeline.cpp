@@ -112,14 +112,19 @@ std::optional<std::string> Timeline::find_missing(std::int64_t first, std::int64
   const std::vector<double>& times = axes_.time.values;
   if (times.empty()) return std::nullopt;
   auto next = times.begin() + start;
+  std::int64_t unknown = 0;  // dates since the last that is known; the files must have as many
   for (std::int64_t snapshot = first; snapshot < std::ssize(names_); ++snapshot) {
     read_back_to(snapshot);
     const std::string& name = names_[snapshot];
-    if (name.empty()) continue;
-    next = std::find_if(next, times.end(),
-                        [&](double time) { return name_of_time(time, axes_) == name; });
-    if (next == times.end()) return name;
-    ++next;
+    if (name.empty()) {
+      ++unknown;
+      continue;
+    }
+    const auto found = std::find_if(next, times.end(),
+                                    [&](double time) { return name_of_time(time, axes_) == name; });
+    if (found == times.end()) return name;
+    if (found - next < std::exchange(unknown, 0)) return "some date before " + name;
+    next = found + 1;
   }
   return std::nullopt;
 }

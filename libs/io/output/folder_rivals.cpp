@@ -10,7 +10,8 @@
 namespace bw::io {
 namespace {
 
-constexpr const char* mark = "publishing";
+// Every release knows a mark by this beginning, so that their writers keep out of each other's way.
+constexpr const char* mark = "publishing-";
 constexpr const char* withdrawn_prefix = "withdrawn-";
 
 // The folders in which the writers of any job may have a draft for that output.
@@ -59,7 +60,8 @@ void mark_and_withdraw_rivals(const Destination& destination, const fs::path& at
     // A client of NFS may remember that a name was absent, but it asks again for a listing.
     std::error_code unread;
     const std::vector<std::string> names = names_in(other, unread);
-    if (!unread && std::ranges::count(names, mark) == 0) continue;
+    const auto is_mark = [](const std::string& name) { return name.starts_with(mark); };
+    if (!unread && std::ranges::none_of(names, is_mark)) continue;
     destination.check(withdraw_draft(other) || errno == EACCES || errno == ESTALE ||
                       errno == ENOTDIR);
   }
