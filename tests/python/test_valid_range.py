@@ -83,3 +83,32 @@ def test_a_stale_range_of_a_map_does_not_turn_the_sea_into_land():
     with pytest.raises(bw.BadInput, match="'lat' holds"):
         census()
     assert_is_the_cyclone(census(ignore_valid_range=True))
+
+
+def test_what_is_land_either_way_needs_no_option():
+    data = sea_with_an_outlier("salt", 38, 35)
+    data.u[38, 35] = data.v[38, 35] = 0
+    data.wet.attrs["valid_range"] = np.int8([1, 3])
+    data.to_netcdf("sea.nc")
+    assert_is_the_cyclone(census(measure="salt", zero_is_land=True))
+    assert_is_the_cyclone(census(mask="wet"))
+    maps = {name: (data.u.dims, np.where(data.wet, values, -999), data[name].attrs | {"valid_range": [-90.0, 90.0]})
+            for name, values in zip(["lon", "lat"], np.meshgrid(data.lon, data.lat))}
+    data.assign_coords({"nav_" + name: one for name, one in maps.items()}).drop_vars(list(maps)).to_netcdf("sea.nc")
+    assert_is_the_cyclone(census(mask="wet"))
+
+
+@pytest.mark.parametrize("was_applied", [False, True])
+def test_an_append_may_ignore_a_range_that_has_masked_nothing(was_applied):
+    for day, data in enumerate([sea(), sea_with_an_outlier("v", 20, 12)[["u", "v"]]]):
+        data.expand_dims(time=[np.datetime64("2020-01-01") + day]).to_netcdf(f"day{day}.nc")
+    bw.census("day0.nc", output="eddies.csv", apply_valid_range=was_applied, processes=1)
+
+    def run(output):
+        return bw.census("day?.nc", output=output, append=True, ignore_valid_range=True, processes=1)
+
+    if was_applied:
+        with pytest.raises(bw.BadInput, match="give the same settings"):
+            run("eddies.csv")
+    else:
+        assert run("eddies.csv").equals(run("whole.csv"))

@@ -80,7 +80,8 @@ Appender::Appender(bool appends, std::vector<OutputPaths> paths, const Criteria&
     : appends_(appends),
       paths_(std::move(paths)),
       gap_(criteria.link_gap.value_or(0)),
-      ignores_dates_(options.ignore_dates) {
+      ignores_dates_(options.ignore_dates),
+      checks_ranges_(options.outside_valid_range() == bw::OutsideValidRange::refused) {
   for (const OutputPaths& own : paths_) {
     settings_.push_back(settings_of(criteria, settings_.size(), options, own));
     for (const auto& path : {std::optional(own.catalog), own.labels, own.links}) {
@@ -94,9 +95,12 @@ void Appender::find(const std::string& path, const std::string& catalog, const S
   earlier_[path] = {stamp, std::nullopt, catalog};
   if (stamp.empty()) return;
   const Note& note = earlier_[path].note.emplace(Note::parse(text, path));
-  if (note.settings != settings) {
-    const std::string theirs = options_only_in(note.settings, settings);
-    const std::string ours = options_only_in(settings, note.settings);
+  Settings earlier = note.settings;
+  if (note.is_in_range && settings.contains("ignore-valid-range"))
+    earlier["ignore-valid-range"] = "";  // which would have changed nothing
+  if (earlier != settings) {
+    const std::string theirs = options_only_in(earlier, settings);
+    const std::string ours = options_only_in(settings, earlier);
     refuse_to_append(path, fmt::format("it was made{}{}{}; give the same settings",
                                        theirs.empty() ? "" : " with" + theirs,
                                        theirs.empty() || ours.empty() ? "" : " and",
@@ -260,6 +264,7 @@ Note Appender::note_for(std::size_t cutoff, const Input& input) const {
             end_};
   if (behind_path_.empty() && !axes.time.values.empty()) note.first_time = axes.time.values.front();
   if (appends_) note.before = base_;
+  note.is_in_range = checks_ranges_ && (base_.snapshots == 0 || behind_.is_in_range);
   if (paths_[cutoff].labels || paths_[cutoff].links)
     note.origin = base_.snapshots > 0 ? behind_.origin : input_;
   if (base_.snapshots == 0) note.earlier_origin = shared_origin_.value_or(behind_.origin);

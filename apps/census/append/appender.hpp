@@ -47,6 +47,7 @@ class Appender {
   const std::vector<OutputPaths> paths_;
   const std::int64_t gap_;
   const bool ignores_dates_;
+  const bool checks_ranges_;
   std::vector<Settings> settings_;          // by cutoff
   std::map<std::string, Earlier> earlier_;  // by path
   std::string behind_path_;                 // of the outputs that exist, the one with the least

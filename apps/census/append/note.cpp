@@ -53,6 +53,7 @@ std::string Note::text() const {
   if (!origin.empty()) all["origin"] = origin;
   if (!earlier_origin.empty()) all["earlier_origin"] = earlier_origin;
   if (!input.empty()) all["input"] = input;
+  if (is_in_range) all["in_range"] = true;
   // A CSV in a bucket has room for a note of 1,500 bytes.
   std::int64_t room = 1480 - std::ssize(without_blanks(all));
   std::vector<nlohmann::json> last;
@@ -73,6 +74,7 @@ Note Note::parse(const std::string& text, const std::string& path) try {
   if (all.contains("before")) note.before = all.at("before").get<Extent>();
   note.catalog = all.value("catalog", "");
   note.origin = all.value("origin", "");
+  note.is_in_range = all.value("in_range", false);
   note.earlier_origin = all.value("earlier_origin", "");
   note.input = all.value("input", "");
   for (const auto& run : all.value("runs", nlohmann::json::array()))

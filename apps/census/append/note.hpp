@@ -51,6 +51,7 @@ struct Note {
   std::string earlier_origin{};  // only if the job made all outputs again: the one that they had
   std::string input{};           // a digest of the input of the job that wrote it
   std::vector<Run> runs{};       // the times of the last snapshots; the text has as many as fit
+  bool is_in_range = false;      // whether all values are known to lie within their valid ranges
 
   std::string text() const;
   static Note parse(const std::string& text, const std::string& path);  // throws bw::BadInput
