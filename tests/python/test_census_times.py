@@ -48,7 +48,8 @@ def test_a_date_without_dashes_is_not_taken_for_a_number():
 
 
 @pytest.mark.parametrize("epoch, dates", [
-    ("01-01-1950", []), ("1950-02-30", []), ("1950-01-01 25:00", []), ("1950-01-01 00:00 +50", []),
+    ("01-01-1950", []), ("01-01-50", []), ("1950-02-30", ["1950-03-03T00:00:00"]),
+    ("1950-01-01 00:61", []), ("1950-01-01 25:00", []), ("1950-01-01 00:00 +50", []),
     ("1950-01-01 0630", ["1950-01-02T06:30:00"]), ("1950-1-1 6:00:00 -1:30", ["1950-01-02T07:30:00"]),
     ("1950-01-01 00:00:00 0:00", ["1950-01-02T00:00:00"])])
 def test_an_epoch_gives_its_own_dates_or_none(epoch, dates):
@@ -92,11 +93,27 @@ def test_a_short_first_step_does_not_quietly_end_all_tracks():
             bw.label(u, above=0.2, track="time", processes=1)
 
 
-@pytest.mark.known_issue("appended-hours-are-stored-as-fractions-of-days")
-def test_appended_files_in_other_units_keep_their_dates_exactly():
-    record = sea().expand_dims(time=pd.date_range("2020-01-01 23:00", periods=25, freq="h"))
-    for number, part in enumerate([slice(1), slice(1, None)]):
+def append_in_parts(times, cuts):
+    """Returns the times of the outputs, as they are stored."""
+    record = sea().expand_dims(time=times)
+    for number, part in enumerate(np.split(np.arange(len(times)), cuts)):
         record.isel(time=part).to_netcdf(f"sea{number}.nc")
-        census("sea?.nc", output="eddies.nc", append=True)
-    stored = xr.load_dataset("eddies.nc", decode_times=False).time
-    assert (stored == stored.round()).all()
+        census("sea?.nc", output="eddies.nc", labels="labels.zarr", append=True)
+    return [xr.load_dataset(path, decode_times=False)[["time"]] for path in ("eddies.nc", "labels.zarr")]
+
+
+def test_hours_are_appended_exactly_to_a_lone_snapshot():
+    times = pd.date_range("2020-01-01 23:00", periods=25, freq="h")
+    for stored in append_in_parts(times, [1, 2]):
+        np.testing.assert_array_equal(xr.decode_cf(stored).time, times)
+
+
+@pytest.mark.known_issue("appended-hours-are-stored-as-fractions-of-days")
+def test_hours_are_appended_exactly_to_several_days():
+    for stored in append_in_parts(DAYS[:2].append(pd.date_range(DAYS[2], periods=9, freq="h")), [2]):
+        assert (stored.time == stored.time.round()).all()
+
+
+def test_times_that_name_no_dates_are_announced(capfd):
+    write_times([1.0], "days since 01-01-1950")
+    assert "date" not in census() and "'days since 01-01-1950' name none" in capfd.readouterr().err
