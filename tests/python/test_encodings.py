@@ -168,6 +168,7 @@ def test_no_integer_is_rounded_by_an_append(old, new):
 
 
 @pytest.mark.parametrize("old, new", [(np.int8([-7]), np.uint16([600])), ([7], [0.5]), ([True], [2]), ([0.5], [1j]),
+                                      (np.float32([0.5]), [0.1]),
                                       (np.array([5], "M8[s]"), np.array([1], "M8[ns]"))])
 def test_a_record_is_widened_exactly(old, new):
     for part in 2 * (series(old), series(new, DAYS[1:])):
@@ -186,6 +187,32 @@ def test_what_the_first_call_took_the_next_takes(more, encoding):
     for day in 0, 1, 1:
         append(whole.isel(time=[day]), "out.zarr", encoding=encoding)
     np.testing.assert_allclose(xr.load_dataset("out.zarr").a, whole.a, atol=1e-4)
+
+
+@pytest.mark.parametrize("encoding, values", [(dict(_FillValue=-1), [3, 0.4]), (dict(dtype="i2"), [3, 0])])
+def test_only_a_type_that_was_asked_for_rounds_a_later_part(path, encoding, values):
+    append(series([3]), path, encoding={"a": encoding})
+    append(series([0.4], DAYS[1:]), path)
+    check_file(path, {"a": values, "time": DAYS[:2]})
+
+
+def test_a_fill_value_is_taken_again_after_its_record_was_widened():
+    for day, dtype in enumerate(["f4", "f8", "f4"]):
+        append(series(np.array([np.nan], dtype), DAYS[day:]), encoding={"a": {"_FillValue": 1e20}})
+    check_file("out.nc", {"a": [np.nan] * 3, "time": DAYS[:3]})
+
+
+def test_flags_of_one_character_are_appended(path):
+    whole = series([1., 2]).assign(flag=("time", np.array([b"A", b"D"])))
+    for day in 0, 1, 1:
+        record = append(whole.isel(time=[day]), path)
+    xr.testing.assert_equal(record, whole)
+
+
+def test_a_copy_of_durations_that_were_not_decoded_holds_durations():
+    (whole := series(np.array([1, 2], "m8[s]"))).to_netcdf("in.nc")
+    bw.compute(xr.open_dataset("in.nc", decode_times=False), "out.nc", **QUICK)
+    assert xr.load_dataset("out.nc").a.values.tolist() == whole.a.values.tolist()
 
 
 def test_a_date_before_the_end_of_the_record_is_refused():

@@ -5,6 +5,7 @@ The record is never decoded. The new part is encoded as the record is, and only 
 
 import concurrent.futures
 import hashlib
+import json
 import os
 from collections.abc import Hashable, Mapping
 from typing import Any, NamedTuple
@@ -17,7 +18,7 @@ from .._plans import _fields, _sources
 from .._reading import _input
 from .._writing import _outputs, _read_back
 from .._writing._attribute_rules import without_storage
-from .._writing._encoding import DECODERS, Encoding, Unencoded, decoding_of
+from .._writing._encoding import DECODERS, Encoding, Unencoded, decoding_of, is_netcdf
 from .._writing._encodings import bounds_among, encodings_of, unencoded
 from .._writing._plain_values import is_stacked, kind_of
 from ._dataset_call import as_dask, identity_of, in_memory, is_large_coordinate
@@ -78,6 +79,9 @@ class Append:
     def __init__(self, path: Any, part: Any, dim: Hashable, encoding: Mapping[Hashable, Any]) -> None:
         self._path, self._part, self._dim = os.fspath(path), part, dim
         self._record = self._opened(**dict.fromkeys(DECODERS, False))
+        settings = json.loads(self._record.attrs.get("blockwork_settings", "{}"))
+        self.fixed_types: list[str] | None = json.loads(settings.get("fixed_types", "null"))
+        """The variables whose `dtype` the first call gave. None if another call or an earlier release wrote it."""
         samples = {name: part.variables[name].to_base_variable().copy(deep=False, data=np.broadcast_to(
             np.zeros((), _sources.type_of(part[name])), part[name].shape)) for name in names_for_blocks(part)}
         self._small = in_memory(part.drop_vars(list(samples)), _input.Input())
@@ -97,7 +101,8 @@ class Append:
             raise widened[0]
 
     def _opened(self, **decoding: Any) -> Any:
-        return _read_back.open_dataset(_outputs.absolute(self._path), decode_coords=False, **decoding)
+        return _read_back.open_dataset(_outputs.absolute(self._path), decode_coords=False,
+                                       concat_characters=is_netcdf(self._path), **decoding)
 
     def _match_with_record(self) -> None:
         if odd := self._record.variables.keys() ^ set(map(str, self._variables)):
@@ -107,6 +112,7 @@ class Append:
             if set(old.dims) != set(new.dims) or {**old.sizes, self._dim: 0} != {**new.sizes, self._dim: 0}:
                 raise one.conflict(f"has the sizes {dict(old.sizes)}, and the new one {dict(new.sizes)}")
             one.record, one.is_label = old, name in self._part.coords and new.dims == (self._dim,)
+            one.is_type_fixed = None if self.fixed_types is None else str(name) in self.fixed_types
 
     @staticmethod
     def _drop_narrower_type(variable: Unencoded) -> BadInput | None:
@@ -254,5 +260,7 @@ class Append:
 def _decoded(stored: Any, encoding: Encoding) -> Any:
     import xarray
 
+    if stored.dtype.kind in "SU":
+        return stored
     alone = xarray.Dataset({"_": (stored.dims, stored.values, encoding.attrs)})
     return xarray.Variable(stored.dims, xarray.decode_cf(alone, **decoding_of({"_": encoding}))["_"].values)

@@ -2,6 +2,7 @@
 
 import contextlib
 import itertools
+import json
 import os
 import shutil
 from collections.abc import Hashable, Iterator, Mapping
@@ -33,12 +34,14 @@ def _fields_of(arrays: Mapping[Hashable, Any]) -> UnbroadcastFields:
 
 
 class Computation:
-    """`named` has exact lengths of chunks. With a `succession`, the output may be among the files that are read."""
+    """`named` has exact lengths of chunks. With a `succession`, the output may be among the files that are read.
+    It records `fixed_types` for a later Append."""
 
     def __init__(self, dataset: Any, named: dict[Hashable, int], encoding: Mapping[Hashable, Any],
-                 options: Mapping[str, Any], succession: Succession | None = None) -> None:
+                 options: Mapping[str, Any], succession: Succession | None = None,
+                 fixed_types: list[str] | None = None) -> None:
         self._dataset, self._named, self._encoding, self._options = dataset, named, encoding, options
-        self._succession, self._original = succession, dataset
+        self._succession, self._original, self._fixed_types = succession, dataset, fixed_types
         own = names_for_blocks(dataset)
         # Zarr may list a store's arrays in another order on each machine.
         self._arrays = {name: dataset[name] for name in sorted(
@@ -62,7 +65,7 @@ class Computation:
         self._call = DatasetCall("compute", self._fields, self._arrays.values(), *self._blocks.grid(),
                                  self._blocks.options, only_write=output is not None)
         self._call.job._other_inputs.append(self._original)
-        self._call.job.record_settings(chunks=self._named)
+        self._call.job.record_settings(chunks=self._named, fixed_types=json.dumps(self._fixed_types))
         self._derived = repr(list(self._arrays)), identity_of(self._frame.variables)
         if output is None:
             return self._gather()
@@ -73,7 +76,7 @@ class Computation:
         copy = output.with_name(f".{output.name}.before-rechunking.zarr")
         options = {name: value for name, value in self._options.items() if name not in ("dir", "json")}
         second = Computation(Computation(self._dataset, {}, {}, options).run(copy), self._blocks.chunks, self._encoding,
-                             self._options, self._succession)
+                             self._options, self._succession, self._fixed_types)
         second._blocks.repeats = 1  # with versions of xarray that the engine does not read for, it is no better
         second._original = self._dataset
         written = second.run(output)

@@ -75,18 +75,19 @@ def _compute_dataset(dataset: Any, output: Any, chunks: Any, append_dim: Hashabl
                      encoding: Mapping[Hashable, Any], options: Mapping[str, Any]) -> Any:
     named = named_chunks(chunks, dict(dataset.sizes))
     encoding = _checked_encoding(encoding, dataset, named)
+    fixed_types = sorted(str(name) for name, given in encoding.items() if given.get("dtype") is not None)
     if append_dim is None:
-        return Computation(dataset, named, encoding, options).run(output)
+        return Computation(dataset, named, encoding, options, fixed_types=fixed_types).run(output)
     Fields.check_output(output)
     if not (succession := _appending.succession_of(output, dataset, append_dim)).stamp:
-        return Computation(dataset, named, encoding, options, succession).run(output)
+        return Computation(dataset, named, encoding, options, succession, fixed_types).run(output)
     append = _appending.Append(output, dataset, append_dim, encoding)
     if append.end_in_record is not None:
         stand_in(options)
         return append.result()
     joined, encodings = append.joined()
     named = named_chunks(chunks or append.chunks(), dict(joined.sizes))
-    return append.result(Computation(joined, named, encodings, options, succession).run(output))
+    return append.result(Computation(joined, named, encodings, options, succession, append.fixed_types).run(output))
 
 
 def _checked_encoding(encoding: Mapping[Hashable, Any], dataset: Any,

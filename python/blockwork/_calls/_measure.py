@@ -23,7 +23,7 @@ if TYPE_CHECKING:
 def _with_dims_of(fields: Iterable[Any], labels: Any) -> Any:
     """The census's labels, whose dimensions are time, depth, j and i, under the names that `fields` give those.
 
-    A dimension is renamed only if exactly one of the fields' others has the same coordinate.
+    A dimension is renamed only if exactly one of the fields' others has the same coordinate, or its reverse.
     """
     if not {"j", "i", "y", "x"} <= set(getattr(labels, "coords", ())):
         return labels
@@ -32,12 +32,15 @@ def _with_dims_of(fields: Iterable[Any], labels: Any) -> Any:
     for dim, coordinate in {"time": "time", "depth": "depth", "j": "y", "i": "x"}.items():
         if coordinate not in labels.coords or labels[coordinate].dims != (dim,) or any(dim in f.dims for f in fields):
             continue
-        own = labels[coordinate].to_index()
-        same = {other for field in fields for other in field.dims
-                if other not in labels.dims and (its := labels_of(field, other)) is not None
-                and (its.dtype.kind in "fiu") == (own.dtype.kind in "fiu") and is_same_coordinate(own, its)}
+        for step in 1, -1:
+            own = labels[coordinate].to_index()[::step]
+            same = {other for field in fields for other in field.dims
+                    if other not in labels.dims and (its := labels_of(field, other)) is not None
+                    and (its.dtype.kind in "fiu") == (own.dtype.kind in "fiu") and is_same_coordinate(own, its)}
+            if same:
+                break
         if len(same := same & {coordinate} or same) == 1:
-            names[dim] = same.pop()
+            names[dim], labels = same.pop(), labels if step == 1 else labels.isel({dim: slice(None, None, -1)})
     if len(set(names.values())) < len(names):
         return labels
     return labels.reset_coords(drop=True).drop_vars(list(names)).rename(names)

@@ -27,6 +27,7 @@ class Unencoded:
     may_have_default_fill: bool = False  # as a mark of missing cells, and not as a value
     given: dict[str, Any] = dataclasses.field(default_factory=dict)  # the caller's encoding
     record: Any = None  # the variable, as it is stored, that it is appended to
+    is_type_fixed: bool | None = None  # whether an encoding chose the record's type; None if the record does not say
     is_label: bool = False  # whether it is a coordinate along the dimension of that append
     decided: "Encoding | None" = None  # by an append, whose result it is
 

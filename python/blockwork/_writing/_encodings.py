@@ -74,6 +74,8 @@ def encodings_of(variables: Mapping[Hashable, Unencoded]) -> dict[Hashable, Enco
             encodings[name] = NumberEncoding(one)
         elif kind in ("text", "bytes"):
             encodings[name] = Encoding(without_storage(one.sample.attrs))
+            if kind == "bytes" and "_Encoding" in one.sample.attrs:  # they are text that has not been decoded
+                encodings[name].attrs["_Encoding"] = one.sample.attrs["_Encoding"]
         else:  # a record may have bounds in units of their own, which they keep
             units = None if one.record is None else one.record.attrs["units"]
             groups.setdefault((owners.get(name, name), kind, units), []).append(one)

@@ -34,6 +34,9 @@ class NumberEncoding(Encoding):
         if self._is_scaled or self.dtype != self._declared:  # a range is in the terms of the numbers that were given
             storage = {key: value for key, value in storage.items() if key in PACKING}
         self.attrs |= storage
+        for one in variable.sample, variable.record:  # this is how xarray knows durations that it has not decoded
+            if one is not None and str(one.attrs.get("dtype")).startswith("timedelta64") and self.dtype.kind in "iuf":
+                self.attrs["dtype"] = one.attrs["dtype"]
         self.decoding["mask_and_scale"] = self._is_scaled or self._new_marks.size > 0
 
     def _check_given(self) -> None:
@@ -77,7 +80,9 @@ class NumberEncoding(Encoding):
         self.dtype = record.dtype
         storage, own = storage_of(record.attrs, record.dtype), storage_of(self._own, record.dtype)
         for key, value in self._given_packing().items():
-            if not is_same(value, storage.get(key, np.nan)):
+            # The fill value stays that of float32 if the record has been widened since.
+            forms = [value, *in_type(value, np.dtype(np.float32))] if key == "_FillValue" else [value]
+            if not any(is_same(form, storage.get(key, np.nan)) for form in forms):
                 raise variable.other_encoding(key)
         marks, own_marks = marks_of(storage, record.dtype), marks_of(own, record.dtype)
         has_other_marks = own_marks.size < self._own_marks.size or not np.isin(own_marks, marks).all()
@@ -94,11 +99,13 @@ class NumberEncoding(Encoding):
                            if key in PACKING or is_same(value, own.get(key))}, self.dtype)
 
     def _wide_enough(self, is_packed: bool) -> np.dtype:
-        """Reals are rounded to a record of reals, or of packed integers. Any other type grows to hold both parts."""
-        old, new = self._variable.record.dtype, self._declared
-        if self._variable.is_in_memory and exact_cast(self._variable.sample.values, old) is not None:
+        """A type that an encoding has chosen stays. Any other grows to hold both parts."""
+        variable, old, new = self._variable, self._variable.record.dtype, self._declared
+        if variable.is_type_fixed or (variable.is_in_memory and exact_cast(variable.sample.values, old) is not None):
             return old
-        if new.kind == "f" and (is_packed or (old.kind == "f" and not self._variable.is_label)):
+        # Of a record that does not say, reals and integers with a fill value are taken for packed.
+        if variable.is_type_fixed is None and new.kind == "f" and (
+                is_packed or (old.kind == "f" and not variable.is_label)):
             return old
         both = np.promote_types(old, new)
         if new.kind in "biu" and both.kind == "f":  # each new value is checked instead
