@@ -22,6 +22,7 @@ An append gives the same function the record, undecoded. It encodes the new part
 | int64 beside reals or uint64 | a pass of the script over both; a check in each block | In each block. No type holds both, so integers from 2^53 on are refused there, with the remedy |
 | NetCDF's default fill | declare another `_FillValue`; refuse | A `_FillValue` makes xarray read all integers as reals, and needs a free number before any is computed. So bytes turn filling off, and wider integers are refused. In reals it is unmasked land, which a `_FillValue` of NaN would turn into currents of 1e37 |
 | Whose attributes a record has | the new part's, as in xarray; its own | Its own, since they describe values that were saved. The exception is a range, which a record of 66255f74 may have although its own values exceed it |
+| Whether a later part is rounded to the record's type | guess from the type; an attribute of the variable; a setting of the file | A setting, `fixed_types`. The guess rounded 0.4 to a record of counts with a fill value. An attribute would be copied into other outputs, and go stale there |
 | An earlier date | append it; sort the record; refuse | Refuse. Sorting would move saved values, and rolling means and tracks are wrong without it |
 
 ## What went wrong on the way
@@ -34,4 +35,6 @@ An append gives the same function the record, undecoded. It encodes the new part
 
 ## Costs
 
-Integers that go to NetCDF without a `_FillValue` are compared once with the default fill, and stored numbers with their range. An append no longer unpacks and packs the record. Neither was timed.
+Integers that go to NetCDF without a `_FillValue` are compared once with the default fill, and stored numbers with their range. An append no longer unpacks and packs the record.
+On a loaded machine, in two runs each, appending 80 MB to 80 MB took 0.9 to 1.1 s, against 0.7 to 0.9 s before. Packed, it took 1.3 to 1.6 s, against 1.1 to 1.5 s.
+Repeating the append took 1.0 to 1.3 s, against 0.5 s; packed, 1.0 to 1.1 s, against 1.2 to 1.4 s.

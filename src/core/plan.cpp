@@ -36,6 +36,13 @@ void Plan::check_may_load() const {
 std::uint32_t Plan::add_output(const std::shared_ptr<Output>& output) {
   const auto known = std::ranges::find(outputs, output->path(), &Output::path);
   if (known == outputs.end()) {
+    for (const std::shared_ptr<Output>& other : outputs) {
+      const std::string outer = std::min(other->path(), output->path());
+      const std::string inner = std::max(other->path(), output->path());
+      if (inner.starts_with(outer + '/')) {
+        throw BadInput(inner + " lies inside another output: give it a path outside that");
+      }
+    }
     outputs.push_back(output);
     return outputs.size() - 1;
   }

@@ -1,5 +1,6 @@
 """bw.compute against xarray's own compute, and what it reads, holds and leaves behind."""
 
+import contextlib
 import json
 import os
 import sys
@@ -318,11 +319,34 @@ def test_appending_keeps_the_chunks_and_the_packing_also_through_a_death(ocean, 
 
 
 @pytest.mark.parametrize("encoding", [None, PACKED, dict(dtype="f4")])
-def test_an_append_that_has_been_made_is_not_made_again(ocean, monkeypatch, encoding):
+def test_an_append_that_has_been_made_is_not_made_again(ocean, encoding):
     field = ocean.u.astype("f8") / 3
     first = bw.compute(field, "out.nc", append_dim="time", encoding=encoding, **QUICK)
-    monkeypatch.setattr(bw.Job, "run", None)
+    before = os.stat("out.nc")
     xr.testing.assert_equal(bw.compute(field[50:], "out.nc", append_dim="time"), first)
+    after = os.stat("out.nc")
+    assert (after.st_ino, after.st_mtime_ns) == (before.st_ino, before.st_mtime_ns)
+
+
+@pytest.mark.parametrize("ends", [True, False])
+def test_a_call_takes_no_values_from_the_hidden_copy_of_another(ocean, monkeypatch, ends):
+    def run_beside_another(job, *arguments):
+        jobs.append(job)
+        if len(jobs) == 2:  # which is to read the first call's copy
+            with contextlib.suppress(InterruptedError):
+                rechunk(ocean.v)
+        elif len(jobs) == 4 and not ends:
+            raise InterruptedError
+        return run(job, *arguments)
+
+    def rechunk(field):
+        bw.compute(field.rename("u").cumsum("lon"), "out.zarr", {"time": -1, "lat": 5}, **QUICK)
+
+    run, jobs = bw.Job.run, []
+    monkeypatch.setattr(bw.Job, "run", run_beside_another)
+    with pytest.raises((bw.BadInput, bw.JobFailed), match="before-rechunking"):
+        rechunk(ocean.u)
+    assert len(jobs) == 4 and os.path.exists("out.zarr") == ends
 
 
 def test_what_does_not_continue_an_output_is_refused_and_leaves_it(ocean):

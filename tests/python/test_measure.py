@@ -59,6 +59,7 @@ def test_the_dimensions_of_a_census_are_matched_by_their_coordinates():
                           ("j", "i"))
     sst = xr.DataArray([[1, 2], [3, 4]], {"lon": [8., 9], "lat": [5., 6]})
     assert bw.measure(labels, {"sst": sst}, processes=1).sst_sum.tolist() == [3, 4]
+    assert bw.measure(labels, {"sst": sst[:, ::-1]}, processes=1).sst_sum.tolist() == [3, 4]
 
 
 def test_no_labels_give_no_rows():
