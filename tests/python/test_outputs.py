@@ -232,13 +232,12 @@ def test_a_field_with_the_attributes_of_a_packed_variable_is_unpacked_once(tmp_p
     assert ("valid_range" in written.attrs) == (dtype == "i2")
 
 
-def test_an_output_inside_another_is_refused_before_the_job_runs(tmp_path, run):
-    (earlier := job_of_ones()).write_field(tmp_path / "out.zarr", one=lambda tile: tile)
-    run(earlier, machines=1)
+def test_an_output_inside_another_is_refused_before_the_job_runs(tmp_path):
+    (tmp_path / "out.parquet").mkdir()
     job = job_of_ones()
-    job.write_field(tmp_path / "out.zarr/inner.nc", one=lambda tile: tile)
+    job.write_table(bw.Table(tmp_path / "out.parquet", {"one": "f8"}), lambda tile: {"one": tile})
     with pytest.raises(bw.BadInput, match="inner.nc lies inside another output"):
-        job.write_field(tmp_path / "out.zarr", one=lambda tile: tile)
+        job.write_field(tmp_path / "out.parquet/inner.nc", one=lambda tile: tile)
 
 
 def job_of_ones():
