@@ -2,6 +2,7 @@
 
 from pathlib import Path
 
+import pytest
 from harness import BLOCKWORK
 from test_slurm import slurm, wrap  # noqa: F401
 
@@ -47,6 +48,6 @@ def test_other_nodes_go_on_from_a_result_in_the_shared_directory(slurm):  # noqa
 
 @pytest.mark.known_issue("a-requeued-script-fails-at-an-earlier-append")
 def test_two_finished_appends_pass(slurm):  # noqa: F811
-    calls = [f"blockwork slurm --json -- blockwork census {files} --append -o all.csv;" for files in ("a.nc", "?.nc")]
+    calls = [f"blockwork slurm --json -- blockwork census {one} --append -o all.csv;" for one in ("a.nc", "?.nc")]
     assert "eddies" in last_answer(slurm, "blockwork synth 4,1,64,64 --snapshots 0:2 -o a.nc;",
                                    "blockwork synth 4,1,64,64 --snapshots 2:4 -o b.nc;", *calls, AGAIN, *calls)

@@ -274,6 +274,16 @@ SERIES = {
         np.random.seed(1), random.seed(2)
         print(gathered(lambda: rand() + gauss()), gathered(lambda: np.random.rand() + random.random()), rand(), gauss())
     """,
+    "an attribute of a table": """
+        import pandas
+        (table := pandas.DataFrame({"depth": [1]})).limit = 5
+        print(gathered(lambda: getattr(table, "limit", 0)))
+    """,
+    "a stencil of Numba": """
+        import numba
+        around = numba.stencil(lambda cells: cells[-1] + cells[1])
+        print(gathered(lambda: around(np.arange(5.)).sum()))
+    """,
     "a sequence that spawns": """
         seeds = np.random.SeedSequence(3)
         print([gathered(lambda: np.random.default_rng(seeds.spawn(1)[0]).random()) for _ in range(2)])

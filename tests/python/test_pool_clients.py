@@ -1,9 +1,11 @@
 """What one client of a pool may do to another's job, and what it does if machines go."""
 
 import concurrent.futures
+import contextlib
 import json
 import os
 import signal
+import subprocess
 
 import pytest
 from harness import blockwork, children, send_signal, wait_until
@@ -58,6 +60,8 @@ def test_a_client_that_is_queued_waits_for_stalled_machines(jobs):
         wait_until(lambda: (pool.dir / "seats/m0.beside").read_bytes() != sign, "a sign of life")
     send_signal(stalled := with_descendants(pool.process.pid), signal.SIGSTOP)
     wait_until(lambda: "no machine of the pool answers" in first.stderr, lambda: first.stderr)
+    with contextlib.suppress(subprocess.TimeoutExpired):  # The other notices the silence at about the same time.
+        second.process.wait(2)
     send_signal(stalled, signal.SIGCONT)
     open_gate(jobs)
     assert [first.wait(), second.wait()] == [0, 0], second.stderr

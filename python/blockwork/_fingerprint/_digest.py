@@ -619,6 +619,8 @@ class Digest:
             return [value.data, value.boxsize]
         if "scipy.UnivariateSpline" in kinds:  # and this one's a workspace that is not all set
             return [value.get_knots(), value.get_coeffs(), value.ext]
+        if "numba.StencilFunc" in kinds:  # and this one's the whole compiler
+            return [value.kernel_ir.func_id.func, value.mode, Lookup(value.options)]
         if isinstance(value, (property, staticmethod, classmethod)):
             return [value.fget, value.fset, value.fdel] if isinstance(value, property) else [value.__func__]
         if not is_analysts(type(value).__module__) and "__wrapped__" in getattr(value, "__dict__", ()) and (

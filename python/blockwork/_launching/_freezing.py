@@ -16,7 +16,7 @@ import numpy as np
 from .. import _engine
 from .._errors import BadInput
 from .._fingerprint._code import imports_of, is_analysts, is_analysts_code
-from .._fingerprint._digest import Digest, _is_setting
+from .._fingerprint._digest import Digest, _is_setting, _kinds
 from .._fingerprint._orders import InOrder, Orders, in_order
 from .._plans._block import Answer, Merged
 from .._plans._grid import Grid
@@ -34,13 +34,20 @@ _sent_classes: dict[int, type] = {}
 
 def _handle(kind: type, attributes: dict[str, Any]) -> Any:
     """It gets the rest when its step is declared again, if it belongs to the job that runs."""
-    handle: Any = object.__new__(kind)
-    vars(handle).update(attributes)
-    return handle
+    return _with_attributes(object.__new__(kind), attributes)
 
 
 def _sent_class(number: int) -> type:
     return _sent_classes[number]
+
+
+def _with_attributes(value: Any, attributes: dict[str, Any]) -> Any:
+    vars(value).update(attributes)
+    return value
+
+
+def _stencil(kernel: Any, mode: str, options: dict[str, Any]) -> Any:
+    return importlib.import_module("numba").stencil(mode, **options)(kernel)
 
 
 def _links(targets: list[list[int]]) -> Any:
@@ -93,6 +100,10 @@ class Freezer(cloudpickle.Pickler):
             return (Grid.adjacent, made_from) if made_from else (_links, (value._targets(),))
         if type(value).__name__ == "_lru_cache_wrapper" and value.__module__ == "__main__":
             return _cached, (value.__wrapped__, value.cache_parameters())
+        if "numba.StencilFunc" in (kinds := _kinds(type(value))):
+            return _stencil, (value.kernel_ir.func_id.func, value.mode, value.options)
+        if "pandas.NDFrame" in kinds and (own := {name: one for name, one in vars(value).items() if name[0] != "_"}):
+            return _with_attributes, (value.copy(deep=False), own)  # Its own pickle leaves them out.
         if isinstance(value, np.memmap):
             return recipe_of_map(value)
         if type(value).__name__ in _NETCDF:
