@@ -8,7 +8,7 @@ import io
 import pickle
 import sys
 from collections.abc import Collection, Iterable
-from typing import Any
+from typing import Any, cast
 
 import cloudpickle
 import numpy as np
@@ -100,7 +100,7 @@ class Freezer(cloudpickle.Pickler):
             return (Grid.adjacent, made_from) if made_from else (_links, (value._targets(),))
         if type(value).__name__ == "_lru_cache_wrapper" and value.__module__ == "__main__":
             return _cached, (value.__wrapped__, value.cache_parameters())
-        if "numba.StencilFunc" in (kinds := _kinds(type(value))):
+        if "numba.StencilFunc" in (kinds := _kinds(cast(Any, type(value)))):
             return _stencil, (value.kernel_ir.func_id.func, value.mode, value.options)
         if "pandas.NDFrame" in kinds and (own := {name: one for name, one in vars(value).items() if name[0] != "_"}):
             return _with_attributes, (value.copy(deep=False), own)  # Its own pickle leaves them out.
