@@ -191,10 +191,10 @@ void refuse_other_orders(const Record& record, const detail::Plan& plan, const J
   if (is_said(any_order_variable) || !has_work_in_other_order(record, own_ticket(plan))) return;
   std::vector<std::string> names;
   for (const auto& [name, digest] : plan.orders) names.push_back(name);
+  if (names.empty()) names.emplace_back("a variable of the environment");
   throw BadInput(fmt::format(
-      "the job's callbacks can see {}, which Python has chosen anew for this run. The saved work "
-      "is kept. If that cannot change the answer: {}{} --any-order. To compute it all again: {}. A "
-      "job that uses sorted() and zlib.crc32() needs neither",
+      "the job's callbacks can see {}, and that is not as it was in the earlier run. The saved "
+      "work is kept. If it cannot change the answer: {}{} --any-order. To compute it all again: {}",
       fmt::join(names, " and "), resume_command(dir, file),
       is_said_to_be_unchanged() ? " --unchanged" : "",
       resume_command(dir, file, /*from_start=*/true)));

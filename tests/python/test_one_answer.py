@@ -13,7 +13,7 @@ import textwrap
 import numpy as np
 import pytest
 import xarray as xr
-from harness import TIMEOUT_SECONDS, Jobs
+from harness import BLOCKWORK, TIMEOUT_SECONDS, Jobs, blockwork, words
 from pools import start_pool
 from scripts import start_nodes, write
 from stopped_job import Stopped, compiled, package
@@ -90,6 +90,16 @@ SEED = {"$PYTHONHASHSEED": "42"}
 # Nothing is edited in these. The third part says where Python's own choice of a seed may have the job refused.
 SETTINGS = {
     "a set that is only asked": (f"names = {NAMES}\nvalue = lambda: ('u' in names) + len(names - {{'v'}})", {}, ""),
+    "a set that a helper only asks": (f"names = {NAMES}\ndef count(given, among): return sum(map(len, given)) + "
+                                      "('u' in among)\nvalue = lambda: count(['a', str(1)], names)", {}, ""),
+    "a set that a helper walks over": (f"names = {NAMES}\ndef weigh(given, among): return ('u' in given) + "
+                                       f"{WEIGHED.format('among')}\nvalue = lambda: weigh('a', names)", {}, "resume"),
+    "a module's table of sets that is only asked": (ELSEWHERE + "value = lambda: int('u' in physics.GROUPS['all'])",
+                                                    {"lib/physics.py": f"GROUPS = dict(all={NAMES})"}, ""),
+    "a module's unused time, beside getattr": (ELSEWHERE + "value = lambda: getattr(2, 'real') * physics.GAIN", {
+        "lib/physics.py": "import time\nGAIN, STARTED = 1, time.time()"}, ""),
+    "a scratch folder in the environment": (
+        "os.environ['SCRATCH'] = tempfile.mkdtemp(dir='.')\nvalue = lambda: int('SCRATCH' in os.environ)", {}, ""),
     "a sorted set": (f"names = {NAMES}\nvalue = lambda: " + WEIGHED.format("sorted(names | {'x'})"), {}, ""),
     "a set in frozen settings": (
         "import dataclasses\n@dataclasses.dataclass(frozen=True, slots=True)\nclass Settings:\n    names: frozenset\n"
@@ -110,7 +120,7 @@ SETTINGS = {
 
 # For each line that it is sent, it runs that, and then a job here and on the pool.
 CLIENT = """
-import importlib, json, sys
+import importlib, json, os, sys, tempfile
 import numpy as np, blockwork as bw
 {}
 
@@ -251,6 +261,7 @@ class Basin:
     depth = 1
 BASINS = {"Atlantic": Basin(), "Pacific": Basin()}
 ATLANTIC, LAND, rng = BASINS["Atlantic"], object(), np.random.default_rng(42)
+current = ATLANTIC
 def basin_of(block): return [ATLANTIC, BASINS["Pacific"], LAND][block.id]
 def noise(): return rng.normal()
 """
@@ -265,6 +276,13 @@ SERIES = {
         from model import ATLANTIC, BASINS, LAND, basin_of
         pacific, ATLANTIC.depth = BASINS["Pacific"], 5
         print(gathered(lambda block: [ATLANTIC, pacific, LAND].count(basin_of(block)) * ATLANTIC.depth))
+    """,
+    "a module's variable that is turned to another of its objects": """
+        import model, xarray
+        model.current = model.BASINS["Pacific"]
+        model.current.depth = 5
+        print(bw.apply(lambda cells, a, b: cells * (a.depth - b.depth), xarray.DataArray([1., 2]), whole="dim_0",
+                       kwargs=dict(a=model.current, b=model.ATLANTIC), self_contained=True, processes=1).values)
     """,
     "a generator in a module": "import model\nprint(gathered(model.noise), gathered(model.noise), model.noise())",
     "shared generators under other names": """
@@ -320,3 +338,13 @@ def test_a_modules_setting_that_is_read_by_a_formatted_name_is_compared(tmp_path
     client = start_client(Stopped(tmp_path, definitions, {"lib/physics.py": "GAIN = 1"}), definitions)
     assert client() == [11] * 3
     assert "set a variable inside a module" in str(client("physics.GAIN = 30")[-1])
+
+
+def test_nodes_may_be_started_from_different_folders(jobs):
+    write(jobs, "os.chdir(HOME := os.path.dirname(__file__))\nprint(held('never'))")
+    blockwork("secret", jobs.folder / "secret", check=True)
+    nodes = [jobs.spawn(words("env -C", start, BLOCKWORK, "node --listen 127.0.0.1 --machines 2 --processes 1 --name",
+                              name, "--store", jobs.folder / name, "--secret", jobs.folder / "secret", "--ledger",
+                              jobs.folder / "ledger", "--", sys.executable, jobs.folder / "script.py"),
+                        jobs.folder / name) for name, start in [("a", "."), ("b", "..")]]
+    assert [node.wait() for node in nodes] == [0, 0], [node.stderr for node in nodes]

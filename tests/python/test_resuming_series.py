@@ -1,6 +1,7 @@
 """A resumed script finds each of its jobs again, although it appends or skips some, and takes none for another."""
 
 import os
+import re
 import subprocess
 import sys
 import textwrap
@@ -95,13 +96,13 @@ def in_its_folder():
         return by_callback(lambda: pathlib.Path("heat").read_text())
 
 def by_variable():
-    os.environ["MEMBER"] = member
+    os.environ["MEMBER"] = member[-1]
     return by_callback(lambda: os.environ["MEMBER"])
 
 def by_file():
     return float(bw.reduce(xr.open_dataarray(f"{member}/sst.nc"), "max"))
 
-for member in "12":
+for member in "tmp1", "tmp2":
     if not os.path.exists(f"{member}/done"):
         print(WAY())
         pathlib.Path(f"{member}/done").touch()
@@ -111,14 +112,14 @@ for member in "12":
 
 @pytest.mark.parametrize("way", ["in_its_folder", "by_variable", "by_file"])
 def test_a_job_is_not_given_the_result_of_one_that_the_script_skips(jobs, way):
-    for member in "12":
+    for member in "tmp1", "tmp2":  # which are not temporary
         os.mkdir(member)
-        Path(member, "heat").write_text(member)
-        xr.DataArray([float(member)], name="sst").to_netcdf(f"{member}/sst.nc")
+        Path(member, "heat").write_text(member[-1])
+        xr.DataArray([float(member[-1])], name="sst").to_netcdf(f"{member}/sst.nc")
         os.utime(f"{member}/sst.nc", (1, 1))
     fail_here(LOOP.replace("WAY", way), "--dir", jobs.folder / "job")
     resumed = blockwork("resume job --unchanged")
-    assert (resumed.returncode, resumed.stdout) == (2, "") and "in another directory" in resumed.stderr
+    assert (resumed.returncode, resumed.stdout) == (2, "") and re.search("another directory|MEMBER", resumed.stderr)
     anew = jobs.spawn([sys.executable, "script.py", "--processes", "1"], jobs.folder)
     assert (anew.wait(), anew.stdout) == (0, "2.0\n")
 

@@ -6,6 +6,7 @@ Two jobs of a loop may differ in nothing else. A resume that skips the first wou
 import contextlib
 import functools
 import os
+import re
 import sys
 import tempfile
 from pathlib import Path
@@ -24,16 +25,20 @@ def _present_directory() -> str:
 start_directory = _present_directory()
 
 
+def _is_temporary(path: Path) -> bool:
+    """Such a folder has a new name in each run."""
+    if path.is_relative_to(start_directory):
+        path = path.relative_to(start_directory)
+    return path.is_relative_to(tempfile.gettempdir()) or any(re.fullmatch(r"tmp\w{8}", part) for part in path.parts)
+
+
 def _folder(is_node: bool) -> str:
-    """The one that the script has entered. A temporary one has a new name in each run, and a machine may keep its
-    copies of files anywhere."""
-    folder = Path(_present_directory())
-    if folder.is_relative_to(start_directory):
-        folder = folder.relative_to(start_directory)
-    elif is_node or folder.is_relative_to(tempfile.gettempdir()):
+    """The one that the script has entered. A machine may keep its copies of files anywhere."""
+    if _is_temporary(folder := Path(_present_directory())):
         return "."
-    is_temporary = any(part.startswith(tempfile.gettempprefix()) for part in folder.parts)
-    return "." if is_temporary else str(folder)
+    if folder.is_relative_to(start_directory):
+        return str(folder.relative_to(start_directory))
+    return "." if is_node else str(folder)
 
 
 @functools.cache
@@ -47,10 +52,16 @@ def _extensions() -> list[Path]:
             and str(file := vars(module).get("__file__", "")).endswith(".so") and _code.is_analysts(name)]
 
 
-def of(words: set[str], is_node: bool) -> Any:
-    """For a job that runs the analyst's code. `words` are the names and texts in that.
+def for_fingerprint(node: dict[str, Any] | None) -> Any:
+    """For a job that runs the analyst's code. Of separate machines, only Slurm's all start in one folder."""
+    return (node is None or node["is_slurms"]) and _folder(node is not None), _code.hash_of_files(_extensions())
 
-    Separate machines may each set their own values of variables, as for a scratch folder.
+
+def variables_set(words: set[str]) -> dict[str, str]:
+    """Those of the environment that the script has set, if they are among the names and texts in its callbacks.
+
+    They are compared as `Orders.digests` are, and not in the fingerprint, since one may differ without harm.
     """
-    variables = {f"{name}={os.environ[name]}" for name in words.intersection(os.environ) if not is_node}
-    return _folder(is_node), sorted(variables - _environment_at_start()), _code.hash_of_files(_extensions())
+    return {f"the variable {name}": ascii(os.environ[name]) for name in words.intersection(os.environ)
+            if f"{name}={os.environ[name]}" not in _environment_at_start()
+            and not _is_temporary(Path(os.environ[name]))}

@@ -43,45 +43,80 @@ def _span(step: dis.Instruction) -> tuple[tuple[int, int], tuple[int, int]]:
     return (line, column), (last_line, last_column)
 
 
-def _use_at(steps: list[dis.Instruction], at: int, is_derived: bool = False) -> _Use:
-    """Of the set that this instruction gives. It is taken by the next one whose source text encloses its own."""
-    seen, (first, last) = _Use.DERIVES if is_derived else _Use.WALKS, _span(steps[at])
-    if steps[at + 1].opname.startswith(("POP_JUMP", "TO_BOOL", "UNARY_NOT", "POP_TOP")):
-        return _Use.BLIND
-    outer = next((later for later in range(at + 1, len(steps)) if (span := _span(steps[later])) != (first, last) and (
+def _taker_of(steps: list[dis.Instruction], at: int) -> int | None:
+    """The instruction that takes what this one gives: the next one whose source text encloses its own."""
+    first, last = _span(steps[at])
+    return next((later for later in range(at + 1, len(steps)) if (span := _span(steps[later])) != (first, last) and (
         span[0] <= first and last <= span[1])), None)
-    if outer is None or steps[at + 1].opname.startswith(("STORE_", "GET_ITER")):
-        return seen
-    taker, start = steps[outer], _span(steps[outer])[0]
-    if taker.opname in ("CONTAINS_OP", "COMPARE_OP", "IS_OP"):
-        return _Use.BLIND
-    if taker.opname in ("LOAD_ATTR", "LOAD_METHOD"):
-        return _Use.BLIND if taker.argval in _BLIND_METHODS else _use_at(steps, outer, True)
-    if taker.opname == "BINARY_OP":
-        return _use_at(steps, outer, True)
-    if taker.opname not in ("PRECALL", "CALL"):  # With `key=`, even `sorted` shows the order of ties.
-        return seen
-    callee = [step.argval for step in steps[:at] if step.opcode in dis.hasname and _span(step)[0] == start][-1:]
-    if start == first or _MAKERS.intersection(callee):
-        return _use_at(steps, outer + (taker.opname == "PRECALL"), True)
-    return _Use.BLIND if (_BLIND_FUNCTIONS | _BLIND_METHODS).intersection(callee) else seen
 
 
-@functools.lru_cache(maxsize=1024)
-def _use_of(name: str, code: types.CodeType) -> _Use:
-    """The most that a function may see of a set, which is in a variable or an attribute of that name."""
-    steps = [step for step in instructions(code) if step.opname != "EXTENDED_ARG"]
-    uses = [_Use.BLIND]
-    for at, step in enumerate(steps):
-        is_for_closure = step.opname == "LOAD_CLOSURE" or (
-            step.opname.startswith("LOAD_FAST") and name in code.co_freevars + code.co_cellvars)
-        if step.opname.startswith(("LOAD_", "IMPORT_FROM")) and step.argval == name and not is_for_closure:
-            store = steps[at + 2 if steps[at + 1].opname.startswith("LOAD_FAST") else at + 1]  # as in `self.a = a`
-            keeps_its_name = store.opname.startswith("STORE_") and store.argval == name
-            uses.append(_Use.BLIND if keeps_its_name else _use_at(steps, at))
-        elif "LOAD_FAST" in step.opname and type(step.argval) is tuple and name in step.argval:
-            uses.append(_Use.BLIND if steps[at + 1].opname == "CONTAINS_OP" else _Use.WALKS)
-    return max(uses)
+def _place_in_call(steps: list[dis.Instruction], at: int, call: int) -> int:
+    """How many arguments come before this one. The outermost expressions before it are those and the function."""
+    before = {span for span in map(_span, steps[:at])
+              if _span(steps[call])[0] <= span[0] < span[1] <= _span(steps[at])[0]}
+    return sum(not any(other != one and other[0] <= one[0] and one[1] <= other[1] for other in before)
+               for one in before) - 1
+
+
+class _Uses:
+    """What the analyst's functions do with a set, judged by the name under which they have it."""
+
+    def __init__(self, codes: set[types.CodeType]) -> None:
+        self._codes = codes
+        self._known: dict[tuple[str, types.CodeType], _Use] = {}
+
+    def of(self, name: str) -> _Use:
+        """`name` is that of a variable or an attribute. It ends in [] if that holds the set as one of its items."""
+        return max((self._in(code, name) for code in self._codes), default=_Use.BLIND) if name else _Use.WALKS
+
+    def _in(self, code: types.CodeType, name: str) -> _Use:
+        if (name, code) not in self._known:
+            self._known[name, code] = _Use.WALKS  # for a function that calls itself
+            self._known[name, code] = max(self._all_in(code, name.removesuffix("[]"), name.endswith("[]")),
+                                          default=_Use.BLIND)
+        return self._known[name, code]
+
+    def _all_in(self, code: types.CodeType, name: str, is_item: bool) -> Iterator[_Use]:
+        steps = [step for step in instructions(code) if step.opname != "EXTENDED_ARG"]
+        for at, step in enumerate(steps):
+            is_for_closure = step.opname == "LOAD_CLOSURE" or (
+                step.opname.startswith("LOAD_FAST") and name in code.co_freevars + code.co_cellvars)
+            if step.opname.startswith(("LOAD_", "IMPORT_FROM")) and step.argval == name and not is_for_closure:
+                store = steps[at + 2 if steps[at + 1].opname.startswith("LOAD_FAST") else at + 1]
+                if not (store.opname.startswith("STORE_") and store.argval == name):  # as in `self.a = a`
+                    yield self._of_item(steps, at) if is_item else self._at(steps, at)
+            elif "LOAD_FAST" in step.opname and type(step.argval) is tuple and name in step.argval:
+                yield _Use.BLIND if steps[at + 1].opname == "CONTAINS_OP" else _Use.WALKS
+
+    def _of_item(self, steps: list[dis.Instruction], at: int) -> _Use:
+        outer = _taker_of(steps, at)
+        if outer is not None and (steps[outer].opname == "BINARY_SUBSCR" or steps[outer].argrepr == "[]"):
+            return self._at(steps, outer)
+        return _Use.BLIND if steps[at + 1].opname == "CONTAINS_OP" else _Use.WALKS
+
+    def _at(self, steps: list[dis.Instruction], at: int, seen: _Use = _Use.WALKS) -> _Use:
+        """Of the set that this instruction gives. `seen` is what it means if its order shows."""
+        if steps[at + 1].opname.startswith(("POP_JUMP", "TO_BOOL", "UNARY_NOT", "POP_TOP")):
+            return _Use.BLIND
+        if (outer := _taker_of(steps, at)) is None or steps[at + 1].opname.startswith(("STORE_", "GET_ITER")):
+            return seen
+        if (taker := steps[outer]).opname in ("CONTAINS_OP", "COMPARE_OP", "IS_OP"):
+            return _Use.BLIND
+        if taker.opname in ("BINARY_OP", "LOAD_ATTR", "LOAD_METHOD"):
+            return _Use.BLIND if taker.argval in _BLIND_METHODS else self._at(steps, outer, _Use.DERIVES)
+        # With keywords it is another instruction, and with `key=` even `sorted` shows the order of ties.
+        return self._in_call(steps, at, outer, seen) if taker.opname in ("PRECALL", "CALL") else seen
+
+    def _in_call(self, steps: list[dis.Instruction], at: int, call: int, seen: _Use) -> _Use:
+        start = _span(steps[call])[0]
+        callee = [step.argval for step in steps[:at] if step.opcode in dis.hasname and _span(step)[0] == start][-1:]
+        if start == _span(steps[at])[0] or _MAKERS.intersection(callee):
+            return self._at(steps, call + (steps[call].opname == "PRECALL"), _Use.DERIVES)
+        place = _place_in_call(steps, at, call)
+        uses = [self._in(code, code.co_varnames[place]) if place < code.co_argcount else seen
+                for code in self._codes if code.co_qualname.rpartition("<locals>.")[2] in callee]
+        is_blind = not any(uses) if uses else (_BLIND_FUNCTIONS | _BLIND_METHODS).intersection(callee)
+        return _Use.BLIND if is_blind else max([seen, *uses])
 
 
 def _is_own_function(value: Any) -> bool:
@@ -126,6 +161,10 @@ def _parts(value: Any) -> list[tuple[str, Any]]:
                     if type(one) not in (int, float, str, bytes) and id(one) not in covered]
 
 
+def _is_set(value: Any) -> bool:
+    return type(value) in (set, frozenset) or issubclass(type(value), InOrder)
+
+
 def _leaves(members: Iterable[Any]) -> Iterator[Any]:
     for one in members:
         yield from _leaves(one) if isinstance(one, (tuple, frozenset)) else [one]
@@ -141,22 +180,25 @@ class Orders:
     def __init__(self, roots: Iterable[Any], left_out: Container[str] = ()) -> None:
         found: list[Any] = [list(roots)]
         names: dict[int, set[str]] = collections.defaultdict(set)
+        items: list[tuple[Any, Any]] = []  # the sets that have no name, and what holds each
         for value in found:  # which grows
             for name, one in _parts(value):
                 if name not in left_out and not is_gone(one):
                     found += [] if id(one) in names else [one]
-                    names[id(one)].add(name)
-        codes = {one.__code__ for one in found if _is_own_function(one) and not _is_generated(one.__code__)}
+                    is_item = not name and _is_set(one)
+                    names[id(one)] |= set() if is_item else {name}
+                    items += [(one, value)] if is_item else []
+        for one, holder in items:
+            is_table = type(holder) in (dict, list, tuple)
+            names[id(one)] |= {name and f"{name}[]" if is_table else "" for name in names[id(holder)] or {""}}
+        uses = _Uses({one.__code__ for one in found if _is_own_function(one) and not _is_generated(one.__code__)})
         self.sets: list[tuple[str, Any]] = []
         self._by_seed = ["`hash` of a string"] if id(hash) in names else []
-        for one in found:
-            if type(one) in (set, frozenset) or isinstance(one, InOrder):
-                self._add(one, max(names[id(one)]), max(
-                    (_use_of(name, code) for name in names[id(one)] - {""} for code in codes), default=_Use.BLIND),
-                    is_unnamed="" in names[id(one)])
+        for one in filter(_is_set, found):
+            self._add(one, max(names[id(one)]), max(map(uses.of, names[id(one)])))
 
-    def _add(self, members: Any, name: str, use: _Use, is_unnamed: bool) -> None:
-        if len(members) > 1 and (use or is_unnamed):
+    def _add(self, members: Any, name: str, use: _Use) -> None:
+        if len(members) > 1 and use:
             self.sets.append((f"the order of the set `{name}`" if name else "the order of a set", members))
         if use is _Use.DERIVES and not all(isinstance(one, (numbers.Number, np.bool_)) for one in _leaves(members)):
             self._by_seed.append(f"the order of a set that is made from `{name}`")

@@ -15,7 +15,7 @@ import numpy as np
 
 from .. import _engine
 from .._errors import BadInput
-from .._fingerprint._code import imports_of, is_analysts, is_analysts_code
+from .._fingerprint._code import imports_of, instructions, is_analysts, is_analysts_code, variables_of
 from .._fingerprint._digest import Digest, _is_setting, _kinds
 from .._fingerprint._orders import InOrder, Orders, in_order
 from .._plans._block import Answer, Merged
@@ -146,12 +146,13 @@ def frozen(value: Any) -> bytes:
 
 
 class _DigestOfThawed(Digest):
-    def _entries_at_hand(self) -> list[Any]:
-        """`getattr` may be given any name, and the client may have set any of a module's settings."""
-        if "getattr" in self._words:
-            self._words |= {name for owner, holder in self._holders.values() for name, one in holder.items()
-                            if owner in sys.modules and name[:1] != "_" and _is_setting(one, depth=3)}
-        return super()._entries_at_hand()
+    def _variables_of_analysts(self, function: Any) -> dict[str, Any]:
+        """`getattr(module, name)` may be given any name, and the client may have set any of that module's settings."""
+        variables, steps = super()._variables_of_analysts(function), list(instructions(function.__code__))
+        given = {after.argval for step, after in zip(steps, steps[1:]) if step.argval == "getattr"}
+        return variables | {f"{name}.{key}": one for name, _, module in variables_of(function)
+                            if name in given and inspect.ismodule(module) and is_analysts_code(module)
+                            for key, one in vars(module).items() if key[:1] != "_" and _is_setting(one, depth=3)}
 
     def _parts(self, value: Any) -> Iterable[Any]:
         return super()._parts(set(value) if issubclass(type(value), InOrder) else value)

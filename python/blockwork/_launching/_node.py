@@ -2,6 +2,7 @@
 
 import json
 import os
+from typing import Any
 
 from .. import _engine
 from .._errors import BadInput
@@ -10,10 +11,14 @@ HANDOVER_VARIABLE = "BLOCKWORK_HANDOVER"  # how those commands describe the mach
 _is_claimed = False
 
 
+def options() -> dict[str, Any] | None:
+    """As bw::NodeOptions, if this is one of separate machines."""
+    return json.loads(os.environ.get(HANDOVER_VARIABLE, "{}")).get("node")
+
+
 def shared_name() -> str | None:
     """A text that is the same on all machines of the present job. None unless they are separate machines."""
-    node = json.loads(os.environ.get(HANDOVER_VARIABLE, "{}")).get("node")
-    if not node:
+    if not (node := options()):
         return None
     # Under Slurm each job has a key of its own, and the directory may be moved.
     return repr(("" if node["is_slurms"] else node["ledger"]["dir"], node["ledger"]["key"]))

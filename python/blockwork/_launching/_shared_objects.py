@@ -4,8 +4,10 @@ That matters where an object is compared by its identity, and for generators of 
 place in a module, together with their state.
 """
 
+import contextlib
 import functools
 import importlib
+import operator
 import pickle
 import random
 import sys
@@ -37,15 +39,6 @@ def _member(value: Any, key: Any) -> Any:
     return value[key] if type(value) in (dict, list, tuple) else getattr(value, key)
 
 
-def _at(place: Place, kind: type) -> Any:
-    """None if the import makes no such object there, since the client has put it there later."""
-    try:
-        found = functools.reduce(_member, place[1:], importlib.import_module(place[0]))
-    except (AttributeError, LookupError, TypeError):
-        return None
-    return found if type(found) is kind else None
-
-
 def _is_generator(value: Any) -> bool:
     return type(value) is not random.SystemRandom and issubclass(type(value), (
         random.Random, np.random.RandomState, np.random.Generator, np.random.BitGenerator, np.random.SeedSequence))
@@ -67,10 +60,19 @@ def _in_modules() -> Iterator[tuple[Place, Any]]:
             found += [((name, key), one) for key, one in list(vars(module).items()) if key[:2] != "__"]
     seen = set()
     for place, value in found:  # which grows
-        if type(value) not in (int, float, str) and id(value) not in seen:
+        yield place, value
+        if type(value) not in (int, float, str) and id(value) not in seen and len(place) <= _MAX_DEPTH:
             seen.add(id(value))
-            yield place, value
-            found += [((*place, key), one) for key, one in _members(value).items()] if len(place) <= _MAX_DEPTH else []
+            found += [((*place, key), one) for key, one in _members(value).items()]
+
+
+def _shared() -> dict[int, tuple[list[Place], Any]]:
+    """By its id, each such object with all of its places."""
+    found: dict[int, tuple[list[Place], Any]] = {}
+    for place, value in _in_modules():
+        if _is_generator(value) or _is_plain(cast(Any, type(value))):
+            found.setdefault(id(value), ([], value))[0].append(place)
+    return found
 
 
 def _state_of(generator: Any) -> Any:
@@ -98,15 +100,35 @@ def _restore(value: Any, state: Any) -> None:
         vars(value).update(state)
 
 
-def _own_or_new(place: Place, kind: type) -> Any:
-    return object.__new__(kind) if (found := _at(place, kind)) is None else found
+@functools.lru_cache(maxsize=1)
+def _by_place(modules_loaded: int) -> dict[Place, tuple[list[Place], Any]]:
+    return {place: (places, value) for places, value in _shared().values() for place in places}
 
 
-def _own_generator(place: Place, pickled: bytes) -> Any:
-    sent = pickle.loads(pickled)
-    if (own := _at(place, type(sent))) is None:
-        return sent
-    if place[0] == "numpy.random":  # The script may have given it another kind of bit generator.
+def _own_or(copy: Any, places: list[Place]) -> Any:
+    """On a machine, the object that is to have these places, as one has in the client.
+
+    The client may have assigned to any of them. So one that the import has made will do only if it has no other place.
+    """
+    importlib.import_module(places[0][0])
+    imported = filter(None, map(_by_place(len(sys.modules)).get, places))
+    chosen = next((one for own, one in imported if type(one) is type(copy) and set(own) <= set(places)), copy)
+    for module, *path, key in places:
+        with contextlib.suppress(AttributeError, LookupError, TypeError):  # It is not loaded, or cannot be changed.
+            holder = functools.reduce(_member, path, sys.modules[module])
+            assign: Any = operator.setitem if type(holder) in (dict, list) else setattr
+            assign(holder, key, chosen)
+    return chosen
+
+
+def _own_or_new(places: list[Place], kind: type) -> Any:
+    return _own_or(object.__new__(kind), places)
+
+
+def _own_generator(places: list[Place], pickled: bytes) -> Any:
+    sent, (module, *path) = pickle.loads(pickled), places[0]
+    own = _own_or(sent, places) if path[-1] != "__self__" else functools.reduce(getattr, path, sys.modules[module])
+    if own is _generator_behind(np.random.rand):  # The script may have given it another kind of bit generator.
         np.random.set_bit_generator(sent._bit_generator)
     _restore(own, _state_of(sent))
     return own
@@ -116,8 +138,7 @@ class SharedObjects:
     """The client's, which it looks for in the analyst's modules."""
 
     def __init__(self) -> None:
-        self._found = {id(value): (place, value) for place, value in _in_modules()
-                       if _is_generator(value) or _is_plain(cast(Any, type(value)))}
+        self._found = _shared()
         self._sent_generators: dict[int, Any] = {}
 
     def recipe(self, value: Any) -> Any:
@@ -126,23 +147,24 @@ class SharedObjects:
             self._sent_generators[id(value)] = value
         if id(value) not in self._found:
             return None
-        place, _ = self._found[id(value)]
+        places, _ = self._found[id(value)]
         if _is_generator(value):
-            return _own_generator, (place, pickle.dumps(value))
-        return _own_or_new, (place, type(value)), getattr(value, "__dict__", None), None, None, _restore
+            return _own_generator, (places, pickle.dumps(value))
+        return _own_or_new, (places, type(value)), getattr(value, "__dict__", None), None, None, _restore
 
     def generators(self) -> "Generators":
         return Generators(list(self._sent_generators.values()),
-                          {place: one for place, one in self._found.values() if _is_generator(one)})
+                          {tuple(places): one for places, one in self._found.values()
+                           if _is_generator(one) and id(one) not in self._sent_generators})
 
 
 class Generators:
     """A job draws from each that it can reach, so that the next job gets other numbers. On a pool a machine does that,
     and so it starts with the client's states, and sends its own back with the answer."""
 
-    def __init__(self, sent: list[Any], in_modules: dict[Place, Any]) -> None:
+    def __init__(self, sent: list[Any], in_modules: dict[tuple[Place, ...], Any]) -> None:
         self._all: dict[Any, Any] = {**dict(enumerate(sent)), **in_modules}
-        self._pickled = {place: pickle.dumps(one) for place, one in in_modules.items()}
+        self._pickled = {places: pickle.dumps(one) for places, one in in_modules.items()}
 
     def __getstate__(self) -> dict[str, Any]:
         """A machine is not to import a module only because it has a generator."""
@@ -150,8 +172,8 @@ class Generators:
 
     def take_over(self) -> None:
         """On a machine, once it has imported the job's modules."""
-        self._all |= {place: _own_generator(place, pickled) for place, pickled in self._pickled.items()
-                      if place[0] in sys.modules}
+        self._all |= {places: _own_generator(loaded, pickled) for places, pickled in self._pickled.items()
+                      if (loaded := [place for place in places if place[0] in sys.modules])}
 
     def states(self) -> dict[Any, Any]:
         return {key: _state_of(one) for key, one in self._all.items()}

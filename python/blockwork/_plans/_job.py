@@ -478,7 +478,7 @@ class Job(StatisticsSteps, OutputSteps, AlgorithmSteps, SlidingSteps):
         job_input = JobInput(self.grid, inputs, reachable, self._loaded, digest, self._left_out, self._is_rereadable)
         rereadable, stamps = job_input.rereadable, job_input.stamps
         loose_values = self._loose_digest(inputs, named, digest, rereadable.paths())
-        is_closed, orders = self._is_closed(inputs, digest), self._orders()
+        is_closed, orders = self._is_closed(inputs, digest), self._orders(digest)
         self._generators.find(reachable, self.grid.block_count)  # which draws from them
         if not loose_values and not self._is_rereadable and any(stamps):
             loose_values = (values,)  # without the files' versions, so that the engine can tell a restored one
@@ -490,20 +490,19 @@ class Job(StatisticsSteps, OutputSteps, AlgorithmSteps, SlidingSteps):
         self._compare_dimensions_in_last_step(reachable)
         with job_input:
             self._last_check.declare(self._plan, self.grid, job_input)
-            is_node, words = bool(_node.shared_name()), digest.words()
             # The machines of one launch must agree on the orders. On one host, only a resume compares them.
-            rest = (_identity.hash_of_code(), job_input.identity, self._identity, is_node and orders,
-                    any(map(is_analysts_code, digest.code)) and _circumstances.of(words, is_node))
+            rest = (_identity.hash_of_code(), job_input.identity, self._identity, _node.options() and orders,
+                    any(map(is_analysts_code, digest.code)) and _circumstances.for_fingerprint(_node.options()))
             identity = repr((values, stamps, rest))
             loose = loose_values and _engine.LooseIdentity(repr((loose_values, rest)), rereadable)
             return self._launch(run_options, identity, loose, times, rereadable, is_closed, job_input, live, finish,
                                 orders)
 
-    def _orders(self) -> dict[str, str]:
+    def _orders(self, digest: Digest) -> dict[str, str]:
         orders = Orders(self._variables.callbacks, self._left_out)
         if _node.shared_name() and _identity.start_of_client is None:
             orders.refuse_addresses()
-        return orders.digests(digest_of)
+        return orders.digests(digest_of) | ({} if _node.options() else _circumstances.variables_set(digest.words()))
 
     def _is_closed(self, inputs: list[Any], digest: Digest) -> bool:
         """Whether the fingerprint covers all that decides the answer, by proof or on the author's word."""
