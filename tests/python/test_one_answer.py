@@ -99,7 +99,7 @@ SETTINGS = {
     "a module's unused time, beside getattr": (ELSEWHERE + "value = lambda: getattr(2, 'real') * physics.GAIN", {
         "lib/physics.py": "import time\nGAIN, STARTED = 1, time.time()"}, ""),
     "a scratch folder in the environment": (
-        "os.environ['SCRATCH'] = tempfile.mkdtemp(dir='.')\nvalue = lambda: int('SCRATCH' in os.environ)", {}, ""),
+        "os.environ['SCRATCH'] = tempfile.mkdtemp(dir='.')\nvalue = lambda: os.getenv('SCRATCH', '.') and 1", {}, ""),
     "a sorted set": (f"names = {NAMES}\nvalue = lambda: " + WEIGHED.format("sorted(names | {'x'})"), {}, ""),
     "a set in frozen settings": (
         "import dataclasses\n@dataclasses.dataclass(frozen=True, slots=True)\nclass Settings:\n    names: frozenset\n"
