@@ -43,7 +43,7 @@ Every ticket now follows from a random number, which the first command writes in
 A list of the commands' names, closed at the first callback, would prove a little more: it would not rest on a fresh reading of the record. But registers cannot be listed, so n machines would make n² reads, and the coordinator has no access to them.
 
 A late ticket also follows from `under_way_at` in the coordinator's status, which changes with each status that says running or paused. To count only admissions was not enough, since a machine may wait for hours in a pause or in quarantine.
-To count every status would have parted the machines of an ordinary resume, as soon as the first had become the coordinator. So a new coordinator that is not a member yet keeps its predecessor's value.
+To count every status would have parted the machines of an ordinary resume, as soon as the first had become the coordinator. So a new coordinator that is not a member yet keeps its predecessor's value, until it hears a member or pauses the job.
 
 In the simulator, one in four late machines finds an empty ledger at its command. The checker fails if two late processes share work although the job admitted a process, ran or was paused between their starts.
 

@@ -14,3 +14,6 @@ Six sound jobs were refused: nodes that were started from different folders; a s
 **Test.** Rows of the tables in `test_one_answer.py`, its `test_nodes_may_be_started_from_different_folders`, and `test_resuming_series.py`.
 
 **Cost.** None.
+
+**A second review** found four more. A helper that derived a set from its argument still mixed orders on a pool, and a check for missing names was refused; uses are now followed through local variables, and a message does not count.
+Machines were left without work in two ways. A command kept its own random number if the ledger refused writes for a moment; it now draws its ticket later. And the first machine of a resume said "running" until the old members counted as silent, which parted it from the next; that status no longer counts. The last two tests of `test_launch_members.py` cover these.

@@ -53,10 +53,15 @@ bool has_unfinished_run(const NodeOptions& node) {
          !storage::status_of(dir.last_delivery());
 }
 
-// A process that gets no answer has no evidence, and so shares its launch with nobody.
-LaunchId first_launch_in(Registers& registers) {
+// Returns nothing while the ledger takes no writes. If the register is damaged, a process has no
+// evidence, and so shares its launch with nobody.
+std::optional<LaunchId> first_launch_in(Registers& registers) {
+  const std::string name = "first-launch";
   const Bytes own = to_bytes(LaunchId(random_number()));
-  return from_bytes<LaunchId>(registers.propose("first-launch", own, Durable::yes).value_or(own));
+  std::optional<Bytes> agreed = registers.propose(name, own, Durable::yes);
+  if (!agreed) agreed = registers.read(name);
+  if (agreed && agreed->empty()) return std::nullopt;
+  return from_bytes<LaunchId>(agreed.value_or(own));
 }
 
 }  // namespace
@@ -95,9 +100,10 @@ std::optional<Ticket> draw_ticket_for(const NodeOptions& node, bool from_start) 
     // That is not its ledger, so nothing is written there.
     if (job == 1 && !record && !from_start && has_unfinished_run(node))
       return draw_ticket({LaunchId(random_number())});
-    const LaunchId first = first_launch_in(*registers);
+    const std::optional<LaunchId> first = first_launch_in(*registers);
+    if (!first) return std::nullopt;
     Ticket ticket =
-        draw_ticket({first, record ? &*record : nullptr, status ? &*status : nullptr, job});
+        draw_ticket({*first, record ? &*record : nullptr, status ? &*status : nullptr, job});
     // A ledger that has lost a finished job must not make this process pass for one of its launch.
     if (sequence && sequence->has_result(job) && !(record && record->launch))
       ticket = ticket_of_a_new_launch();
@@ -108,7 +114,7 @@ std::optional<Ticket> draw_ticket_for(const NodeOptions& node, bool from_start) 
       while (job > 1 && !(record && record->launch)) {  // to the latest job that has placed blocks
         if (!read(--job)) return std::nullopt;
       }
-      ticket = draw_ticket_on_word({first, record ? &*record : nullptr});
+      ticket = draw_ticket_on_word({*first, record ? &*record : nullptr});
     }
     if (sequence) ticket.fresh_starts = sequence->start();
     return ticket;

@@ -100,6 +100,11 @@ SETTINGS = {
         "lib/physics.py": "import time\nGAIN, STARTED = 1, time.time()"}, ""),
     "a scratch folder in the environment": (
         "os.environ['SCRATCH'] = tempfile.mkdtemp(dir='.')\nvalue = lambda: os.getenv('SCRATCH', '.') and 1", {}, ""),
+    "a check for missing names": (f"names = {NAMES}\ndef value():\n    missing = names - set(sorted(names))\n"
+                                  "    if missing:\n        raise ValueError(missing)\n    return 1", {}, ""),
+    "a difference in a helper's variable": (
+        f"names = {NAMES}\ndef weigh(among):\n    rest = among - {{'w'}}\n    return {WEIGHED.format('rest')}\n"
+        "value = lambda: weigh(names)", {}, "pool resume"),
     "a sorted set": (f"names = {NAMES}\nvalue = lambda: " + WEIGHED.format("sorted(names | {'x'})"), {}, ""),
     "a set in frozen settings": (
         "import dataclasses\n@dataclasses.dataclass(frozen=True, slots=True)\nclass Settings:\n    names: frozenset\n"

@@ -5,7 +5,7 @@ from typing import Any
 
 from .._fingerprint._arguments import present_call
 from .._fingerprint._digest import digest_of
-from .._launching import _node
+from .._launching import _node, _options
 from .._plans._job import Job
 from .. import _engine
 
@@ -20,4 +20,4 @@ def stand_in(options: Mapping[str, Any]) -> None:
     job.load(lambda: None, rereadable=True)
     job._useful_processes = 1
     job._plan.stand_in()
-    job.run(**options)
+    job._run_here(_options.run_options(options), None)  # On one host this launches nothing.

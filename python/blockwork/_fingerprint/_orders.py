@@ -98,6 +98,11 @@ class _Uses:
         """Of the set that this instruction gives. `seen` is what it means if its order shows."""
         if steps[at + 1].opname.startswith(("POP_JUMP", "TO_BOOL", "UNARY_NOT", "POP_TOP")):
             return _Use.BLIND
+        first, last = _span(steps[at])
+        if any(step.opname == "RAISE_VARARGS" and _span(step)[0] <= first < last <= _span(step)[1] for step in steps):
+            return _Use.BLIND  # It only goes into a message.
+        if steps[at + 1].opname == "STORE_FAST":
+            return (use := self.of(steps[at + 1].argval)) and max(use, seen)
         if (outer := _taker_of(steps, at)) is None or steps[at + 1].opname.startswith(("STORE_", "GET_ITER")):
             return seen
         if (taker := steps[outer]).opname in ("CONTAINS_OP", "COMPARE_OP", "IS_OP"):

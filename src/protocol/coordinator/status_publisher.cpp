@@ -37,6 +37,13 @@ std::vector<LongCallback> describe(std::span<const LongCall> calls, const detail
   return shown;
 }
 
+bool knows_a_member(const ClusterSnapshot& cluster) {
+  return !cluster.heartbeats.empty() ||
+         std::ranges::any_of(cluster.view.members, [&](const Member& member) {
+           return member.node.instance == cluster.view.coordinator.instance;
+         });
+}
+
 }  // namespace
 
 StatusPublisher::StatusPublisher(NodeHost& host, const Record& record, Duration under_way_at)
@@ -88,7 +95,8 @@ void StatusPublisher::publish(const ClusterSnapshot& cluster, const Situation& s
              .awaits_word = situation.awaits_word,
              .lasting_trouble = situation.lasting_trouble,
              .under_way_at = status_.under_way_at};
-  if (state == JobState::running || state == JobState::paused)
+  // The first machine of a resume says "running" too, until the old members count as silent.
+  if (state == JobState::paused || (state == JobState::running && knows_a_member(cluster)))
     status_.under_way_at = status_.written_at;
   if (situation.missing.empty()) status_.missing_manifests.clear();
   if (state == JobState::running || state == JobState::recovering) {

@@ -35,8 +35,13 @@ class Launches : public Checker {
 
   void on_status(const CoordinatorStatus& status) override {
     const Record* const record = world_.ledger.record();
-    if (world_.hardware.draws_tickets && record != nullptr && status.epoch == record->view->epoch &&
-        (status.state == JobState::running || status.state == JobState::paused))
+    if (!world_.hardware.draws_tickets || record == nullptr || status.epoch != record->view->epoch)
+      return;
+    // A coordinator that has never been admitted may only be the first machine of a resume.
+    const View& view = *record->view;
+    const bool is_member =
+        std::ranges::count(view.members, view.coordinator.instance, instance_of) > 0;
+    if (status.state == JobState::paused || (status.state == JobState::running && is_member))
       went_on_at_.insert(world_.now());
   }
 
