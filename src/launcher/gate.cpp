@@ -53,10 +53,15 @@ bool has_unfinished_run(const NodeOptions& node) {
          !storage::status_of(dir.last_delivery());
 }
 
-// A process that gets no answer has no evidence, and so shares its launch with nobody.
-LaunchId first_launch_in(Registers& registers) {
+// Returns nothing while the ledger takes no writes. If the register is damaged, a process has no
+// evidence, and so shares its launch with nobody.
+std::optional<LaunchId> first_launch_in(Registers& registers) {
+  const std::string name = "first-launch";
   const Bytes own = to_bytes(LaunchId(random_number()));
-  return from_bytes<LaunchId>(registers.propose("first-launch", own, Durable::yes).value_or(own));
+  std::optional<Bytes> agreed = registers.propose(name, own, Durable::yes);
+  if (!agreed) agreed = registers.read(name);
+  if (agreed && agreed->empty()) return std::nullopt;
+  return from_bytes<LaunchId>(agreed.value_or(own));
 }
 
 }  // namespace
@@ -95,9 +100,10 @@ std::optional<Ticket> draw_ticket_for(const NodeOptions& node, bool from_start) 
     // That is not its ledger, so nothing is written there.
     if (job == 1 && !record && !from_start && has_unfinished_run(node))
       return draw_ticket({LaunchId(random_number())});
-    const LaunchId first = first_launch_in(*registers);
+    const std::optional<LaunchId> first = first_launch_in(*registers);
+    if (!first) return std::nullopt;
     Ticket ticket =
-        draw_ticket({first, record ? &*record : nullptr, status ? &*status : nullptr, job});
+        draw_ticket({*first, record ? &*record : nullptr, status ? &*status : nullptr, job});
     // A ledger that has lost a finished job must not make this process pass for one of its launch.
     if (sequence && sequence->has_result(job) && !(record && record->launch))
       ticket = ticket_of_a_new_launch();
@@ -108,7 +114,7 @@ std::optional<Ticket> draw_ticket_for(const NodeOptions& node, bool from_start) 
       while (job > 1 && !(record && record->launch)) {  // to the latest job that has placed blocks
         if (!read(--job)) return std::nullopt;
       }
-      ticket = draw_ticket_on_word({first, record ? &*record : nullptr});
+      ticket = draw_ticket_on_word({*first, record ? &*record : nullptr});
     }
     if (sequence) ticket.fresh_starts = sequence->start();
     return ticket;
@@ -191,10 +197,10 @@ void refuse_other_orders(const Record& record, const detail::Plan& plan, const J
   if (is_said(any_order_variable) || !has_work_in_other_order(record, own_ticket(plan))) return;
   std::vector<std::string> names;
   for (const auto& [name, digest] : plan.orders) names.push_back(name);
+  if (names.empty()) names.emplace_back("a variable of the environment");
   throw BadInput(fmt::format(
-      "the job's callbacks can see {}, which Python has chosen anew for this run. The saved work "
-      "is kept. If that cannot change the answer: {}{} --any-order. To compute it all again: {}. A "
-      "job that uses sorted() and zlib.crc32() needs neither",
+      "the job's callbacks can see {}, and that is not as it was in the earlier run. The saved "
+      "work is kept. If it cannot change the answer: {}{} --any-order. To compute it all again: {}",
       fmt::join(names, " and "), resume_command(dir, file),
       is_said_to_be_unchanged() ? " --unchanged" : "",
       resume_command(dir, file, /*from_start=*/true)));
