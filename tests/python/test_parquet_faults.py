@@ -134,8 +134,10 @@ def test_the_rows_pass_through_no_replica_and_the_writer_needs_only_one_end(writ
         writing.start(give_own_proxy).check()
     assert sum(file.stat().st_size for file in writing.jobs.folder.glob("?/?/**/*") if file.is_file()) < 1_000_000
     assert not copies
-    if not writing.s3:  # only a staged file has a time in whole seconds
-        assert [file.stat().st_mtime_ns % 10**9 for file in sorted(writing.path.glob("part-*"))[2:]] == [0] * 19
+    if not writing.s3:  # only a staged file has been linked since it was written
+        parts = [file.stat() for file in sorted(writing.path.glob("part-*"))]
+        is_staged = [part.st_ctime_ns > part.st_mtime_ns for part in parts]
+        assert not is_staged[0] and is_staged[2:] == [True] * 19
 
 
 def test_the_writer_dies(writing):
