@@ -6,7 +6,6 @@ Once a bug is fixed, its test loses the mark and moves to the file of its subjec
 
 import pytest
 from fleets import Fleets
-from harness import wait_until
 from loads import Census
 
 known_issue = pytest.mark.known_issue

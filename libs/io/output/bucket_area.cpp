@@ -191,7 +191,11 @@ class BucketArea final : public StagingArea {
   void try_upload(const std::string& marker) const try {
     client_.begin_upload(marker);
     abort_uploads(marker);
-    client_.abort_upload(client_.begin_upload(url()));  // a policy may single that key out
+    // A policy may single out the output's own key. A part of no upload tries that, and stores
+    // nothing.
+    const objects::Reply reply =
+        objects::send_one({"PUT", url(), {{"partNumber", "10000"}, {"uploadId", "probe"}}}, {});
+    if (reply.status == 403) client_.abort_upload(client_.begin_upload(url()));  // to be sure
   } catch (const objects::Refused& refusal) {
     refuse_for_lack_of("begin, list and abort multipart uploads", refusal);
   }
