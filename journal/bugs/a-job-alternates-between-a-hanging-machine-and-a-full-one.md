@@ -1,6 +1,6 @@
 # A job alternates between a machine that hangs and one that is full
 
-Group: progress. Kind: failed check. Rank: 3. State: open.
+Group: progress. Kind: failed check. Rank: 3. State: fixed.
 
 **Found by.** The simulator's seed 93791080177 at 8a484968.
 
@@ -8,8 +8,8 @@ Group: progress. Kind: failed check. Rank: 3. State: open.
 
 **Cause.** The simulator's operator. No machine that might work could finish, so the job needed a person. But `find_stand_in` takes a machine with a full disk for a sound one, and no pause had lasted long enough for a repair.
 
-**Attempts.** None was built. The operator could count a full disk as a defect there.
+**Fix.** The simulator's operator no longer counts on a machine whose disk is full, and so gives its word to the sound one. No checker and no part of the product has changed.
 
-**To avoid it.** Free the disk, or resume a sound machine with `--unchanged`.
+**Test.** `Pause.AJobWithAHangingMachineAndAFullOneGetsHelp`. Before the fix, its blocks went back and forth four times, and help came after 153 s only by chance.
 
-**Test.** `OpenSeed.AJobWithAHangingMachineAndAFullOneGetsHelp`, which runs seed 93791080177 and is expected to fail.
+**Cost.** None.

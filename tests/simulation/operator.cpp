@@ -35,7 +35,8 @@ bool is_out_of_space(World& world) {
          std::ranges::all_of(record->view->members, is_full);
 }
 
-// A sound machine that only holds replicas, if all that may work are bad.
+// A sound machine that only holds replicas, if one that may work is bad, and the others are
+// bad too or have a full disk.
 Machine* find_stand_in(World& world) {
   const Record* record = world.ledger.record();
   if (record == nullptr) return nullptr;
@@ -44,8 +45,8 @@ Machine* find_stand_in(World& world) {
   for (Machine& machine : world.machines) {
     if (!machine.up() || machine.node()->held()) continue;
     const bool may_work = may_work_for(record->launch, machine.node()->ticket);
-    if (may_work && machine.defect == Defect::none) return nullptr;
-    is_any_bad |= may_work;
+    if (may_work && machine.defect == Defect::none && machine.disk.full == 0) return nullptr;
+    is_any_bad |= may_work && machine.defect != Defect::none;
     if (can_finish(machine)) sound = &machine;
   }
   return is_any_bad ? sound : nullptr;

@@ -133,18 +133,15 @@ TEST(Pause, APauseForRoomIsSteady) {
 // The job tries those two in turn, and so is never paused for long.
 TEST(Pause, AJobWithAHangingMachineAndAFullOneGetsHelp) {
   Scenario scenario = plain_job(3);
+  scenario.job.ballast_bytes = 4096;
   scenario.hardware.draws_tickets = true;
-  scenario.settings.commit_every = 0;
-  scenario.declare = random_job;
-  scenario.job.writes_output = true;
+  scenario.hardware.memory_short_one_in = 4;
   scenario.faults = {{.kind = "fail-stop", .wait = 1s, .machine = 0, .lasts = 1s},
-                     {.kind = "full-disk", .wait = 2s, .machine = 2},
-                     {.kind = "hanging-machine", .wait = 4s, .machine = 1}};
-  for (scenario.seed = 1; scenario.seed <= 30; ++scenario.seed) {
-    scenario.job.seed = scenario.seed;
-    const RunResult result = sim::Run(scenario, false).finish();
-    EXPECT_FALSE(result.violation) << scenario.seed << ": " << result.violation->text;
-  }
+                     {.kind = "full-disk", .wait = 4s, .trigger = "commit", .machine = 2},
+                     {.kind = "hanging-machine", .wait = 8s, .machine = 1}};
+  const RunResult result = sim::Run(scenario, false).finish();
+  EXPECT_FALSE(result.violation) << result.violation->text;
+  EXPECT_LT(result.took, 2min);
 }
 
 }  // namespace
