@@ -10,6 +10,6 @@ Group: progress. Kind: broken promise. Rank: 2. State: fixed.
 
 **Fix.** Each such word has a new value, and a machine that did not see the job end overlooks the one that it finds when it comes.
 
-**Test.** The story of a failed holder in `tests/simulation/stories/publisher_test.cpp`.
+**Test.** `Publishing.TheWordOfAHolderThatFailedIsAboutItsOwnResult`
 
 **Cost.** None.

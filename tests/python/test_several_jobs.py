@@ -204,11 +204,10 @@ def test_a_resume_under_slurm_between_jobs_leaves_their_outputs_alone(slurm):  #
     assert (slurm.dir / "anomaly.zarr").stat().st_mtime_ns == written_at
 
 
-def start_nodes(jobs, names, machines=None):
-    count = str(machines or len(names))
+def start_nodes(jobs, names):
     folder = jobs.folder
     assert (folder / "secret").exists() or blockwork("secret", folder / "secret").returncode == 0
-    return [jobs.spawn([BLOCKWORK, "node", "--name", name, "--listen", "127.0.0.1", "--machines", count,
+    return [jobs.spawn([BLOCKWORK, "node", "--name", name, "--listen", "127.0.0.1", "--machines", str(len(names)),
                         "--processes", "1", "--store", folder / name, "--secret", folder / "secret", "--ledger",
                         folder / "ledger", "--jobs-dir", folder / "jobs", "--", sys.executable, "analysis.py"],
                        folder / name, cwd=folder) for name in names]
@@ -410,8 +409,9 @@ print(total)
     (jobs.folder / "go").touch()
     if not rereadable:
         wait_until(lambda: "not re-readable" in survivor.stderr, "the second job to pause")
-        start_nodes(jobs, victim.dir.name, machines=2)
-    assert survivor.wait() == 0 and survivor.stdout == "2\n", survivor.stderr
+        victim = jobs.spawn([BLOCKWORK, "resume", "--unchanged", victim.dir], victim.dir)
+        assert victim.wait() == 0, victim.stderr
+    assert survivor.wait() == 0 and survivor.stdout + victim.stdout == "2\n", survivor.stderr
 
 
 def test_a_script_that_kills_its_machine_is_not_tried_on_every_one(jobs):

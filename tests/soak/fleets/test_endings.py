@@ -59,6 +59,8 @@ def test_a_script_goes_on_with_the_result_that_was_published(jobs, wakes):
     for copy in fleets.ledger.glob("lasting-*/*"):
         copy.unlink()  # so that the dice are rolled again
     fleets.start(2)
+    assert [node.wait() for node in fleets.nodes] == [1, 1], "an old holder may still wake in `finish`"
+    fleets.nodes = [jobs.resume(node) for node in fleets.nodes]
     wait_until((fleets.home / "second-reached").exists, lambda: fleets.nodes[0].stderr)
     if wakes == "after the end":
         (fleets.home / "second").unlink()
