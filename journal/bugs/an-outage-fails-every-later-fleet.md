@@ -10,6 +10,7 @@ Group: progress. Kind: broken promise. Rank: 2. State: fixed.
 
 **Fix.** A failure is classed where it is caught. `JobFailed`, a system error, a lack of memory, and in Python an `OSError`, are an outage, which any later launch clears by a compare-and-swap.
 A new machine starts without reading the ledger, so one that finds an outage in which it had no part launches again, this time through the gate. Other errors still need a resume, and on a pool every failure stands.
+That passed our test, but not the case that had shown the bug: the cache of chunks passed on a failed read as a plain error. It now throws `JobFailed`.
 
 **Test.** `test_outages.py::test_the_same_command_goes_on_only_after_an_outage`
 

@@ -233,7 +233,7 @@ Cells ChunkCache::try_get(const Chunk& chunk, ByteRange range, std::uint64_t kno
     if (state == State::failed && entry->failed_at > known_version) {
       const std::string text(reinterpret_cast<char*>(entry->stored.data()), entry->stored.size());
       if (entry->is_bad_input) throw BadInput(text);
-      throw std::runtime_error(text);
+      throw JobFailed(text);
     }
     if (fill(lock, *entry, chunk)) return take(lock, *entry, range);
     if (is_room_coming(chunk.decoded_bytes())) {

@@ -64,7 +64,8 @@ class Pauses : public Checker {
     if (coordinator_status.awaits_second_store) {
       for (Machine& one : world_.machines) {
         for (Machine& other : world_.machines) {
-          expect(one.index >= other.index || !could_begin(one, other),
+          expect(one.index >= other.index || !could_begin(one, other) ||
+                     !have_saved_input(record, one, other),
                  "the job waits for a second store, though {} and {} could begin", one.name,
                  other.name);
         }
@@ -154,6 +155,18 @@ class Pauses : public Checker {
     return could_save_input(one) && could_save_input(other) &&
            world_.network.passes(*one.node(), other, other.node()) &&
            world_.network.passes(*other.node(), one, one.node());
+  }
+
+  // Two machines cannot do without input that a third has saved, since it cannot be loaded again.
+  bool have_saved_input(const Record& record, const Machine& one, const Machine& other) const {
+    const auto has = [&](const Machine& machine, const Shard& shard) {
+      return std::ranges::all_of(truth_.blobs_of(shard),
+                                 [&](Hash blob) { return machine.disk.keeps(blob); });
+    };
+    return !record.commit ||
+           std::ranges::all_of(truth_.shards_of(*record.commit), [&](const Shard& shard) {
+             return has(one, shard) || has(other, shard);
+           });
   }
 
   // A replica may be live and still out of reach, but not because a disk is full.
