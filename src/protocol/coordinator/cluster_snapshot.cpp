@@ -64,7 +64,8 @@ bool ClusterSnapshot::is_any_present(const std::function<bool(const Heartbeat&)>
 // all machines but one must not replace a commit that has two replicas. Input that is not
 // re-readable is better on one disk than on none, and then gets its second replica by a repair.
 std::size_t ClusterSnapshot::replicas_needed(std::size_t targets) const {
-  if (is_input_unsaved()) return record.commit ? 0 : std::min<std::size_t>(targets, 2);
+  if (is_input_unsaved() && !record.commit) return std::min<std::size_t>(targets, 2);
+  if (is_input_unsaved() && !is_commit_at_risk()) return 0;
   if (targets >= 2) return 2;
   return view.members.size() == 1 && settings.may_begin_alone() ? targets : 0;
 }

@@ -80,9 +80,11 @@ class Liveness : public Checker {
   }
 
   // The work is to be done again, and gets its time again. That takes a fault each time, but for
-  // the return to a commit that was set aside.
+  // the return to a commit that was set aside. A job returns twice to a lasting copy that is
+  // damaged.
   void on_lineage(const Record& record) {
-    expect(record.lineage.number <= 2 * truth_.faults.struck().size() + 1,
+    const std::size_t second_return = truth_.faults.has_struck("lasting-rot") ? 2 : 0;
+    expect(record.lineage.number <= 2 * truth_.faults.struck().size() + 1 + second_return,
            "the job keeps changing its lineage");
     searched_at_ = world_.now();
     furthest_ = committed_ = record.commit ? record.commit->round : Round();

@@ -71,5 +71,17 @@ TEST(Joining, ALoneSurvivorSavesItsInputAndWaitsForASecondMachine) {
   }
 }
 
+TEST(Joining, ItSavesTheInputAgainIfItsOneCopyIsLostMeanwhile) {
+  Scenario scenario{.seed = 1, .job = {.grid = {.blocks = 4}, .rereadable = false}};
+  scenario.hardware.workers_by_machine = {1, 1};
+  scenario.settings.machines = 2;
+  scenario.faults = {
+      {.kind = "empty-disk", .wait = 1s, .trigger = "start", .machine = 1, .lasts = 20s},
+      {.kind = "wiped-store", .wait = 15s, .machine = 0, .lasts = 0s}};
+  const RunResult outcome = sim::Run(scenario, false).finish();
+  EXPECT_FALSE(outcome.violation) << outcome.violation->text;
+  EXPECT_FALSE(outcome.events.contains("operator:start-over"));
+}
+
 }  // namespace
 }  // namespace bw::sim
