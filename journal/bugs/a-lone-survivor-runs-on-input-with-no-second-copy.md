@@ -17,7 +17,7 @@ If blocks are then lost and loaded again, [the job says so](one-off-input-is-loa
 The survivor now commits the input on its own disk, which replaces no other commit. Its blocks then wait, and the job is paused. The ordinary repair gives that commit its second replica as soon as a machine comes, and only then does it count.
 A script's later job waits for two machines before it loads such input, as its first job does.
 The simulator showed three more needs. A machine on probation is admitted at once for that replica, and the repair goes before a new epoch, or workers that died every 50 ms put it off for ever.
-And if the one copy is damaged during the wait, the blocks are saved again from memory.
+And if the one copy is damaged during the wait, the blocks are saved again from memory. If its whole store is wiped, the job pauses and names them.
 
 **Test.** `test_node.py::test_a_lone_survivor_runs_no_round_on_unsaved_input`, `test_several_jobs.py::test_after_a_death_between_two_jobs_only_one_off_input_waits_for_a_store` and `Joining.ALoneSurvivorSavesItsInputAndWaitsForASecondMachine`.
 In every seed, `pauses.cpp` now checks that no round runs on such input before two machines have it.

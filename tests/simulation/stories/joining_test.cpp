@@ -71,16 +71,21 @@ TEST(Joining, ALoneSurvivorSavesItsInputAndWaitsForASecondMachine) {
   }
 }
 
-TEST(Joining, ItSavesTheInputAgainIfItsOneCopyIsLostMeanwhile) {
+TEST(Joining, ItSavesTheInputAgainIfItsOneCopyRotsMeanwhile) {
   Scenario scenario{.seed = 1, .job = {.grid = {.blocks = 4}, .rereadable = false}};
   scenario.hardware.workers_by_machine = {1, 1};
   scenario.settings.machines = 2;
   scenario.faults = {
       {.kind = "empty-disk", .wait = 1s, .trigger = "start", .machine = 1, .lasts = 20s},
-      {.kind = "wiped-store", .wait = 15s, .machine = 0, .lasts = 0s}};
-  const RunResult outcome = sim::Run(scenario, false).finish();
-  EXPECT_FALSE(outcome.violation) << outcome.violation->text;
-  EXPECT_FALSE(outcome.events.contains("operator:start-over"));
+      {.kind = "disk-rot", .wait = 15s, .machine = 0, .lasts = 0s}};
+  bool has_rotted = false;
+  for (; scenario.seed <= 10; ++scenario.seed) {
+    const RunResult outcome = sim::Run(scenario, false).finish();
+    EXPECT_FALSE(outcome.violation) << outcome.violation->text;
+    EXPECT_FALSE(outcome.events.contains("operator:start-over"));
+    has_rotted = has_rotted || outcome.events.contains("replica-damaged");
+  }
+  EXPECT_TRUE(has_rotted);
 }
 
 }  // namespace
