@@ -30,6 +30,16 @@ class Probe:
     def wait_until_held(self):
         wait_until(self.input.with_suffix(".held").exists, "block 5 to reach round 3")
 
+    def release_once_joined(self, nodes):
+        """Clears `hold` once the job runs on all of these, so that none comes too late to take part."""
+        def have_joined(status):
+            alive = {pid for machine in status["machines"] if machine["alive"] for pid in machine["pids"]}
+            return all(alive & set(node.processes()) for node in nodes)
+
+        self.wait_until_held()
+        nodes[0].wait_for(have_joined)
+        self.clear("hold")
+
     def blocks_that_ran_on(self, machine):
         return {int(trace.suffix[1:]) for trace in self.jobs.folder.glob(f"input.ran.{machine}.*")}
 

@@ -15,9 +15,10 @@ def test_the_same_command_goes_on_only_after_an_outage(jobs, start_node, mischie
         return [start_node(name, probe.command("--json"), machines=2) for name in names]
 
     assert [node.wait() for node in start(OLD)] == [1, 1]
-    probe.set("repaired")
+    probe.set("repaired").set("hold")
     nodes = start(later)
     if mischief == "outage":
+        probe.release_once_joined(nodes)
         assert {node.outcome().get("answer") for node in nodes} == {None, probe.answer()}
     else:
         assert all(node.wait() == 1 and "on fire" in node.stderr for node in nodes)

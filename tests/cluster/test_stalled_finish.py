@@ -23,7 +23,9 @@ def test_finish_is_given_a_second_result_only_if_that_is_the_same(jobs, start_no
         send_signal(node.processes(), signal.SIGSTOP)
     wait_until(lambda: all(map(is_stopped, old)), "both holders to stall")
     probe.input.with_suffix(".stall").unlink(missing_ok=True)
+    probe.set("hold")
     new = [start_node(name, probe.command("--json"), machines=2) for name in ("cedar", "dogwood")]
+    probe.release_once_joined(new)
     if mischief == "none":
         assert {node.outcome().get("answer") for node in new} == {None, probe.answer()}
         return
