@@ -55,10 +55,16 @@ struct Settings {
   // In a job that slides, a machine computes no further ahead while this much, for each window that
   // it computes at a time, waits for earlier windows.
   std::uint64_t max_waiting_bytes = std::uint64_t{256} << 20;
+  // On a pool, whose jobs nobody can resume: a lone survivor runs rounds once it has saved input
+  // that is not re-readable on its own disk, as a pool of one machine does.
+  bool goes_on_with_lone_input = false;
 
   bool has_relays() const { return machines > relay_width; }
   // Whether a machine that begins the job alone goes ahead, and keeps one replica.
   bool may_begin_alone() const { return machines == 1; }
+  bool may_go_on_from(const Commit& commit) const {
+    return commit.replicated || may_begin_alone() || goes_on_with_lone_input;
+  }
 };
 
 }  // namespace bw

@@ -72,7 +72,7 @@ std::size_t ClusterSnapshot::replicas_needed(std::size_t targets) const {
 
 bool ClusterSnapshot::is_input_unsaved() const {
   return !plan.rereadable && !settings.may_begin_alone() &&
-         !(record.commit && record.commit->replicated);
+         !(record.commit && settings.may_go_on_from(*record.commit));
 }
 
 bool ClusterSnapshot::awaits_second_copy_of_input() const {
