@@ -9,10 +9,12 @@
 #include <csignal>
 
 #include "commands.hpp"
+#include "job/program_dir.hpp"
 #include "job/stop_signals.hpp"
 #include "session/fork_server.hpp"
 #include "session/pool_machine.hpp"
 #include "slurm_nodes.hpp"
+#include "status/status.hpp"
 #include "storage/permissions.hpp"
 #include "transport/sockets.hpp"
 
@@ -20,6 +22,13 @@ namespace command {
 namespace {
 
 using namespace std::chrono_literals;
+
+bw::Seconds grace_of_latest_job(const bw::PoolDir& pool) try {
+  const bw::JobDir program = bw::job_or_latest_of_pool(pool.path());
+  return bw::look_up_status(bw::JobDir(bw::jobs_in(program).back())).grace;
+} catch (const std::exception&) {  // No job has begun, or the pool's directory has gone.
+  return bw::Timeouts::default_grace;
+}
 
 // Each machine has one socket as its standard input and output. It writes a line there when it is
 // ready, and leaves when the socket is shut, which also reaches it through srun.
@@ -63,10 +72,10 @@ class Fleet {
     }
   }
 
-  // A machine may take some time to hand its part of a job over. SIGTERM makes srun end its step.
-  void end() {
+  // A machine may take the job's grace to hand its part over. SIGTERM makes srun end its step.
+  void end(const bw::PoolDir& pool) {
     for (const auto& [ours, theirs] : sockets_) shutdown(ours.get(), SHUT_WR);
-    wait_for(bw::Seconds(bw::RunOptions().grace_seconds) + 2s);
+    wait_for(grace_of_latest_job(pool) + 2s);
     for (const pid_t process : running_) kill(process, SIGTERM);
     wait_for(1s);
   }
@@ -161,7 +170,7 @@ int pool(const Words& words) {
   }
   fleet.wait_until_ready();
   fleet.serve();
-  fleet.end();
+  fleet.end(pool);
   return 0;
 }
 

@@ -18,7 +18,7 @@ namespace {
 Fd catch_signals() {
   sigset_t caught;
   sigemptyset(&caught);
-  for (const int number : {SIGTERM, SIGINT, SIGCHLD}) sigaddset(&caught, number);
+  for (const int number : {SIGTERM, SIGUSR1, SIGINT, SIGCHLD}) sigaddset(&caught, number);
   sigprocmask(SIG_BLOCK, &caught, nullptr);
   return Fd(checked(signalfd(-1, &caught, SFD_NONBLOCK | SFD_CLOEXEC), "catch signals"));
 }

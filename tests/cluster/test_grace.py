@@ -9,6 +9,8 @@ from pathlib import Path
 
 import pytest
 from harness import BLOCKWORK, wait_until, words
+from pools import start_pool, submit
+from probe import Probe
 from test_limits import SLACK_SECONDS
 
 CENSUS = "census --synthetic 200000,2,128,192 --window 1 --smooth 400 -o s3://bucket/eddies.parquet --json --commit 5"
@@ -46,6 +48,18 @@ def test_sigusr1_to_every_process_saves_as_sigterm_does(jobs):
     os.killpg(job.process.pid, signal.SIGUSR1)
     assert job.wait() == 1 and "after saving; continue with: " in job.stderr, job.stderr
     assert job.status()["committed_round"] >= 2
+
+
+@pytest.mark.long
+def test_a_pool_gives_its_machines_the_grace_of_their_job(jobs):
+    pool, probe = start_pool(jobs, 2), Probe(jobs, 10).set("hold")
+    program, *arguments = probe.command("--commit 100000 --grace 30")
+    client = submit(jobs, 1, *arguments, program=program)
+    probe.wait_until_held()
+    began = time.monotonic()
+    pool.process.terminate()
+    assert pool.wait() == 0 and time.monotonic() - began > 26
+    assert "continue with: " in (client.dir / "logs/m0.err").read_text()
 
 
 def is_at_its_last_message(pid):
