@@ -27,6 +27,10 @@ std::atomic<bool> is_interrupted = false;
 std::atomic<SteadyClock::time_point> first_signal_at;
 std::atomic<std::chrono::nanoseconds> grace_of_notice;
 
+std::atomic<bool> has_launch = false;  // whether a LastWords lives; the handler may outlive it
+
+bool has_last_words() { return has_launch || StopSignals::count() > 0; }
+
 std::chrono::nanoseconds grace_left() {
   if (is_interrupted) return {};
   return first_signal_at.load() + grace_of_notice.load() - SteadyClock::now();
@@ -79,7 +83,7 @@ struct Handler {
 
   void release() {
     if (--users > 0) return;
-    if (handle == count_signal && StopSignals::count() > 0 && would_kill(before)) {
+    if (handle == count_signal && has_last_words() && would_kill(before)) {
       before.sa_handler = say_last_words;
       before.sa_flags = SA_RESTART;
     }
@@ -125,8 +129,7 @@ struct FixedFarewell {
 std::array<FixedFarewell, 2> farewells;  // one is in force while the other is written
 std::atomic<std::size_t> farewell_in_force = 0;
 LaunchProcesses last_launch;
-std::atomic<pid_t> speaker = 0;        // a forked child is not
-std::atomic<bool> has_launch = false;  // whether a LastWords lives; the handler may outlive it
+std::atomic<pid_t> speaker = 0;  // a forked child is not
 
 // However short the grace, a process gets this long to end in the ordinary way.
 constexpr std::chrono::nanoseconds min_time_to_exit = std::chrono::seconds(1);
@@ -196,7 +199,7 @@ void become_speaker() {
 
 void say_last_words(int signal) {
   // A job on another thread may have put this handler back after its launch had ended.
-  if (getpid() != speaker || (!has_launch && StopSignals::count() == 0)) {
+  if (getpid() != speaker || !has_last_words()) {
     std::signal(signal, SIG_DFL);
     raise(signal);
     return;
@@ -266,6 +269,16 @@ StopSignals::~StopSignals() {
   on_terminate.release();
   on_notice.release();
   if (count() == 0) on_broken_pipe.release();
+}
+
+CountedInterrupts::CountedInterrupts() {
+  const std::lock_guard lock(handlers_mutex);
+  on_interrupt.use();
+}
+
+CountedInterrupts::~CountedInterrupts() {
+  const std::lock_guard lock(handlers_mutex);
+  on_interrupt.release();
 }
 
 QuietStopSignal::QuietStopSignal() {

@@ -43,6 +43,15 @@ class StopSignals {
   Sigint sigint_;
 };
 
+// Counts only SIGINT as StopSignals does, so processes may be forked while it lives. Python's own
+// handler would raise its exception in a hook of the fork, where exceptions are ignored.
+class CountedInterrupts {
+ public:
+  CountedInterrupts();
+  CountedInterrupts(const CountedInterrupts&) = delete;
+  ~CountedInterrupts();
+};
+
 // SIGTERM ends the programs that callbacks have started, and their workers' blocks with them. So
 // Slurm's command, which can signal only all of a step's processes, first sends SIGURG, which they
 // ignore. While this lives, that counts as a request to stop.
