@@ -8,7 +8,7 @@ import sys
 
 import netCDF4
 import pytest
-from harness import BLOCKWORK, blockwork, wait_until, words
+from harness import BLOCKWORK, blockwork, send_signal, wait_until, words
 from pools import kill, start_pool, submit, with_descendants
 from test_census_append import FORMATS, Record, contents, read
 from test_publishing import hooked
@@ -99,6 +99,17 @@ def test_an_append_that_is_killed_at_each_step_on_nfs(jobs, monkeypatch, table, 
         (jobs.resume(job) if resumes else record.start(step - 1, step + 1)).outcome()
     assert step > 9 and not list(jobs.folder.glob("displaced-*"))
     record.assert_reaches(step + 1)
+
+
+def test_what_a_writer_has_replaced_does_not_come_back(jobs):
+    record = catalog_alone(jobs)
+    record.run(0, 2, faults="")
+    job = record.start(0, 4, faults="DRAFT_NO_EXCHANGE=1 DRAFT_STOP_AT_STEP=6")
+    assert has_stopped(jobs, job) and read(jobs.folder / "eddies.csv").snapshot.max() == 3
+    (jobs.folder / "eddies.csv").unlink()  # as the next writer does for a moment
+    os.kill(job.process.pid, signal.SIGCONT)
+    job.wait()
+    assert not (jobs.folder / "eddies.csv").exists()
 
 
 @pytest.mark.parametrize("how", ["", "--append"])
@@ -233,13 +244,16 @@ def test_a_record_of_zarr_in_a_bucket_goes_on_after_its_writer_was_stopped(jobs,
     record.assert_reaches(7)
 
 
-def test_a_pool_that_is_started_again_keeps_a_later_catalog(jobs, monkeypatch):
+@pytest.mark.parametrize("has_begun", [False, True])
+def test_a_pool_that_is_started_again_keeps_a_later_catalog(jobs, monkeypatch, has_begun):
     with monkeypatch.context() as patch:
         patch.setenv("LD_PRELOAD", FAULTS)
         patch.setenv("DRAFT_STOP_AT_SYNC", str(jobs.folder / "stopped"))
         pool = start_pool(jobs, 1)
-        client = submit(jobs, 1, "census --synthetic 60,1,512,512 -o eddies.csv")
-    wait_until(lambda: list(client.dir.rglob("editions-*-1")), "the job to begin")
+        if not has_begun:
+            send_signal(with_descendants(pool.process.pid), signal.SIGSTOP)
+        client = submit(jobs, 1, "census --synthetic 4,1,64,96 -o eddies.csv")
+    wait_until(lambda: os.path.lexists(jobs.folder / "stopped" if has_begun else client.dir), "the job")
     kill(with_descendants(pool.process.pid))
     client.kill()
     blockwork("census --synthetic 2,1,64,96 --processes 1 -o eddies.csv", cwd=jobs.folder).check_returncode()
