@@ -137,6 +137,7 @@ std::atomic<std::chrono::nanoseconds> time_to_exit;
 std::optional<timer_t> countdown;  // to end_process()
 std::atomic<bool> is_counting_down = false;
 std::atomic<bool> had_fatal_signal = false;
+std::atomic<bool> ends_if_ignored = false;
 
 void set_farewell(const Farewell& farewell) {
   FixedFarewell& next = farewells.at(1 - farewell_in_force);
@@ -175,7 +176,9 @@ void stop_countdown() {
 
 void start_countdown_if_fatal(int signal) {
   for (const Handler* handler : {&on_interrupt, &on_terminate, &on_notice}) {
-    if (handler->signal == signal && would_kill(handler->before)) had_fatal_signal = true;
+    const bool is_fatal =
+        would_kill(handler->before) || (ends_if_ignored && handler->before.sa_handler == SIG_IGN);
+    if (handler->signal == signal && is_fatal) had_fatal_signal = true;
   }
   if (had_fatal_signal && has_launch) start_countdown();
 }
@@ -235,6 +238,7 @@ LastWords::LastWords(const Farewell& farewell, const LaunchProcesses& launch, Gr
   last_launch = launch;
   grace_of_notice = grace.to_work;
   time_to_exit = grace.to_exit;
+  ends_if_ignored = grace.holds_if_ignored;
   has_launch = true;
   replace_handler(SIG_DFL, say_last_words);
   if (had_fatal_signal) start_countdown();

@@ -78,6 +78,9 @@ struct Grace {
   std::chrono::nanoseconds to_work{};
   // After this long the process ends, whatever it is waiting for.
   std::chrono::nanoseconds to_exit{};
+  // Whether that also holds for a signal that would have been ignored. A shell's background job
+  // ignores SIGINT by no choice of its own. But so does a notebook's kernel, which must live on.
+  bool holds_if_ignored = false;
 };
 
 // For work that can be cut short anywhere, and that nothing else can interrupt. While it lives, a

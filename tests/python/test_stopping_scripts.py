@@ -213,6 +213,7 @@ def test_sigterm_while_a_job_is_published_names_the_command_that_resumes(jobs, n
 def test_ctrl_c_while_the_machines_are_forked_stops_the_job(jobs):
     write(jobs, """
 import signal
+signal.signal(signal.SIGINT, signal.default_int_handler)
 os.register_at_fork(before=lambda: signal.raise_signal(signal.SIGINT))
 held("hold")""")
     assert advice_of(start(jobs))
