@@ -10,8 +10,10 @@ Group: base. Kind: broken promise. Rank: 2. State: fixed.
 And a segment was cut by time alone. All of its windows stay in memory until it is accepted, and the lowest segment ignores the limit so that the job always goes on.
 With only the limits mended, the first case took 150 MB, but quick windows of 6 MB still took 321 MB.
 
-**Fix.** `fit_in_memory` derives the limits in `Settings` from `--memory`, in one place. Waiting windows get an eighth of it, or half of what the program and its running blocks leave if that is less. Seams get half as much, and output in flight a thirty-second.
+**Fix.** `fit_in_memory` derives the limits in `Settings` from `--memory`, in one place. Waiting windows get an eighth of it, or a third of what the program, its running blocks and their results leave if that is less. Seams get half as much, and output in flight a thirty-second.
 A machine reports the most that a window has held, and the dealer cuts its segments to half of the room.
+
+The first budget forgot the results of running tasks, which reach the node even if it is full. The second case then took 295 to 318 MB, of which the node had 121 to 141.
 
 Holding the lowest segment back would not do: a finished window keeps its state until the segment is accepted, in case it must be finished again with another carry.
 
