@@ -51,6 +51,7 @@ The tables below list every page. [docs/performance.md](../docs/performance.md) 
 | [idle-machines](idle-machines.md) | A quiet node asks only for the ticks that it needs. The target is missed. |
 | [full-size-on-256](full-size-on-256.md) | The 3 TB through a death on 256 small machines, beside the commit before the new roles and probes, and what it waits for now. |
 | [scale](scale.md) | What 65,536 blocks on 256 machines took, what was in the way, and the full 3 TB. |
+| [cost-of-correctness](cost-of-correctness.md) | What the fixes since 66255f74 cost, in time and in availability. |
 
 ## Surviving failures
 | page | decision |
@@ -154,6 +155,8 @@ The tables below list every page. [docs/performance.md](../docs/performance.md) 
 | [planned-requests](planned-requests.md) | A store is asked for long ranges, and workers slow down together. Six layouts beside their floors. |
 | [describing-fields](describing-fields.md) | One description in C++ says what a field's axes, units and directions are, for every caller. |
 | [what-is-missing](what-is-missing.md) | Values outside a valid range are missing, the default fill is a number in bytes and Zarr, and tracks end at gaps in time. |
+| [a-contradicted-valid-range](a-contradicted-valid-range.md) | A value outside its valid range stops the job, and the check stays off the hot path. |
+| [translating-dask](translating-dask.md) | A step of Dask is known by the functions and arguments of its tasks, and not by its name. |
 
 ## Writing output
 | page | decision |
@@ -176,6 +179,8 @@ The tables below list every page. [docs/performance.md](../docs/performance.md) 
 | [publishing](publishing.md) | The ledger says who may publish and when that has happened. A successor fences a stalled writer, and the simulator checks it. |
 | [one-lease](one-lease.md) | One lease serves the writer of the output, the leader between jobs and each part of shared work. |
 | [one-way-out](one-way-out.md) | The result and gathered lists travel in the output log, and their own path of replication is gone. |
+| [editions](editions.md) | A job replaces only the edition that it found or has made, and a record goes on after a killed append. |
+| [encoding-outputs](encoding-outputs.md) | One function encodes every output, and an append never decodes its record. |
 
 ## What the analyst sees
 | page | decision |
@@ -202,6 +207,7 @@ The tables below list every page. [docs/performance.md](../docs/performance.md) 
 | [small-calls](small-calls.md) | A small job is sized to its input. Forks, exits and syncs are what it still costs. |
 | [fixed-costs](fixed-costs.md) | Workers are forked side by side, stores are listed in batches, and two leaks no longer slow a script's later calls. |
 | [unknown-versions](unknown-versions.md) | Under an untested xarray or Dask, our reader still reads the files. |
+| [orders-of-sets](orders-of-sets.md) | Sets are sent to a pool in their order, and a resume compares the orders that callbacks can see. |
 
 ## The census
 | page | decision |
@@ -236,6 +242,8 @@ The tables below list every page. [docs/performance.md](../docs/performance.md) 
 | [flaky-tests](flaky-tests.md) | We run many tests at once on two cores, and reproduce a suspected cause before we fix it. |
 | [one-ocean-stored-many-ways](one-ocean-stored-many-ways.md) | One analytic ocean is stored in many random ways, and must give the same eddies in each. |
 | [not-in-the-product](not-in-the-product.md) | Of the work that followed c3405da we kept the fixes, and left out the new calls and the changes for speed. |
+| [exceptions](exceptions.md) | What the documents had taken back from the promises at 66255f74. |
+| [verdicts](verdicts.md) | What has become of each of those exceptions, and of each suspected fault. |
 
 ## Reviews
 These pages record what reviewers found. They are not decisions.
@@ -290,3 +298,4 @@ These pages record what reviewers found. They are not decisions.
 | [last-changes](reviews/last-changes.md) | A model's second reading of the last changes, of their tests, and of the old reproducers that no longer pass. Two tests had to be made strict again, and two stay looser. |
 | [last-audit](reviews/last-audit.md) | A model's independent audit of all promises. No job under faults gave a wrong answer, but a late append had cut a later one back. |
 | [last-seeds](reviews/last-seeds.md) | 200,000 new seeds of the simulator. No answer was wrong, but 12 failed, for seven causes. |
+| [first-fixes-of-66255f74](reviews/first-fixes-of-66255f74.md) | Three checks of 66255f74, three of its first fixes, and the tests that those changed. |

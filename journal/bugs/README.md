@@ -3,19 +3,14 @@
 There is one page for each bug that was found in c3405da or since: who found it, how it showed, its cause, the fix or
 the attempts that failed, its test, what a reviewer tried against the fix, and the cost. Rank 1 is the worst, by harm
 and by how likely a user is to meet it.
-The open ones are the [known issues](../../docs/known-issues.md). `tools/bug_index.py` writes this page.
+The open ones are the [known issues](../../README.md#known-issues). `tools/bug_index.py` writes this page.
 
-Of 764 bugs, 730 are fixed and 34 are open.
+Of 874 bugs, 856 are fixed and 18 are open.
 
 ## A replica counts only on evidence, and a job is done only when its own output is published
 
 | bug | kind | rank | state |
 | --- | --- | --- | --- |
-| [A commit that was set aside is taken up again from a copy that was never synced](a-commit-is-taken-up-again-from-an-unsynced-copy.md) | broken promise | 2 | open |
-| [A lone survivor runs rounds on one-off input that has no second copy](a-lone-survivor-runs-on-input-with-no-second-copy.md) | broken promise | 3 | open |
-| [If only the plan state is lost, the status names the wrong holders](a-lost-plan-state-is-reported-as-all-blocks.md) | broken promise | 3 | open |
-| [Under a long failure timeout, a job goes back although a holder has restarted](a-restarted-holder-is-not-awaited-under-a-long-timeout.md) | broken promise | 3 | open |
-| [One failed read drops a replica of the commit that is set aside](one-failed-read-drops-a-replica-that-is-set-aside.md) | failed check | 3 | open |
 | [A finished job that was run again on new machines exited with 0 and wrote nothing](a-job-that-is-run-again-exits-0-with-no-output.md) | wrong answer | 1 | fixed |
 | [A resume without its ledger deleted a result that had not been delivered](absent-ledger-deletes-an-undelivered-result.md) | lost data | 1 | fixed |
 | [Committed output had one copy on local machines](committed-output-has-only-one-copy.md) | lost data | 1 | fixed |
@@ -30,9 +25,11 @@ Of 764 bugs, 730 are fixed and 34 are open.
 | [Machines that were up before their ledger, after a loss of power, deleted the commit](power-loss-and-a-late-ledger-delete-the-commit.md) | lost data | 1 | fixed |
 | [A job on a reused ledger exited with 0, and left the earlier job's catalog](reused-ledger-keeps-the-earlier-output.md) | wrong answer | 1 | fixed |
 | [A killed launcher's marker made a machine's own disk look shared](stale-marker-makes-a-disk-look-shared.md) | lost data | 1 | fixed |
+| [A commit that was set aside is taken up again from a copy that was never synced](a-commit-is-taken-up-again-from-an-unsynced-copy.md) | broken promise | 2 | fixed |
 | [One death between two jobs stopped a script on two machines](a-death-between-two-jobs-stops-a-script.md) | hang | 2 | fixed |
 | [A holder that had been given up on woke, and removed staged pieces that the commit covered](a-holder-that-wakes-removes-the-pieces-of-the-commit.md) | lost data | 2 | fixed |
 | [A sound disk that needed over 30 s to read one shard counted as hung](a-large-shard-looks-like-a-hung-disk.md) | broken promise | 2 | fixed |
+| [A new fleet gave up a lasting copy that it was still downloading](a-lasting-copy-is-dropped-while-it-is-downloaded.md) | broken promise | 2 | fixed |
 | [A machine that joined late held the replicas of its own rack](a-late-machine-holds-the-replicas-of-its-own-rack.md) | broken promise | 2 | fixed |
 | [A result that was lost before it was delivered stranded a commit that was still whole](a-lost-result-strands-a-whole-commit.md) | lost data | 2 | fixed |
 | [A piece of output that a file server or an object store had lost was not made again](a-lost-staged-piece-is-not-made-again.md) | lost data | 2 | fixed |
@@ -46,14 +43,20 @@ Of 764 bugs, 730 are fixed and 34 are open.
 | [A restored ledger was accepted by machines that had lost their power](restored-ledger-is-accepted-after-a-loss-of-power.md) | lost data | 2 | fixed |
 | [A restored ledger was accepted once others had made more commits on it](restored-ledger-overtakes-the-right-one.md) | lost data | 2 | fixed |
 | [After congestion, a result got one replica though a second disk worked](result-with-one-replica-after-congestion.md) | broken promise | 2 | fixed |
+| [A job gave up its commit while both holders were behind a slow link](a-commit-is-dropped-while-its-holders-are-slow.md) | broken promise | 3 | fixed |
 | [A commit is logged that the ledger never took](a-commit-is-logged-that-the-ledger-never-took.md) | broken promise | 3 | fixed |
 | [A failed listing at a node's start hid its store for good](a-failed-listing-hides-a-store-for-good.md) | hang | 3 | fixed |
 | [A holder that had been given up on gave its result all the same, and exited with 0](a-holder-that-wakes-gives-a-withdrawn-result.md) | wrong answer | 3 | fixed |
+| [A machine that left took its parts of a commit that was set aside with it](a-leaver-takes-what-is-set-aside-with-it.md) | broken promise | 3 | fixed |
+| [A lone survivor runs rounds on one-off input that has no second copy](a-lone-survivor-runs-on-input-with-no-second-copy.md) | broken promise | 3 | fixed |
 | [A loop without messages sent every state through the disk in each of its first 16 rounds](a-loop-without-messages-spills-in-every-round.md) | broken promise | 3 | fixed |
+| [If only the plan state is lost, the status names the wrong holders](a-lost-plan-state-is-reported-as-all-blocks.md) | broken promise | 3 | fixed |
 | [Under `--jobs-dir` or Slurm, a result that was lost with its only holder still stranded the commit](a-lost-result-strands-the-commit-of-a-program.md) | lost data | 3 | fixed |
 | [A machine that stood by for room missed a job that ended at once](a-machine-that-stands-by-misses-a-job-that-ends-at-once.md) | broken promise | 3 | fixed |
 | [A lost replica is not made again for over a minute after two disk faults](a-replica-is-not-made-again-after-two-disk-faults.md) | broken promise | 3 | fixed |
+| [Under a long failure timeout, a job goes back although a holder has restarted](a-restarted-holder-is-not-awaited-under-a-long-timeout.md) | broken promise | 3 | fixed |
 | [A resume gave up a result because the ledger had been silent](a-silent-ledger-makes-a-resume-give-up-a-result.md) | broken promise | 3 | fixed |
+| [A file that `finish` writes could be of a result that had been withdrawn](a-stalled-finish-writes-a-withdrawn-result.md) | wrong answer | 3 | fixed |
 | [A launch after an upgrade left stores that no version could resume](an-upgrade-from-the-previous-layout-strands-the-commit.md) | lost data | 3 | fixed |
 | [A ledger in a bucket whose path has `//` or `..` went back, or hung the job](bucket-ledger-with-an-untidy-path-goes-back.md) | broken promise | 3 | fixed |
 | [One damaged file made three sound etcd disks useless](damaged-list-of-etcd-members-loses-the-ledger.md) | lost data | 3 | fixed |
@@ -65,6 +68,7 @@ Of 764 bugs, 730 are fixed and 34 are open.
 | [The last survivor of a script said in its next job that it was saving](last-survivor-says-that-it-is-saving.md) | broken promise | 3 | fixed |
 | [A member that died just after it had joined is refused as a stranger](member-that-died-early-is-taken-for-a-stranger.md) | broken promise | 3 | fixed |
 | [A member whose disk was corrupted was refused as a stranger](member-with-a-corrupt-disk-is-a-stranger.md) | broken promise | 3 | fixed |
+| [One failed read drops a replica of the commit that is set aside](one-failed-read-drops-a-replica-that-is-set-aside.md) | failed check | 3 | fixed |
 | [Input that is not re-readable was loaded again without a word](one-off-input-is-loaded-again-without-a-word.md) | broken promise | 3 | fixed |
 | [In Python, `run()` returned a result that had been declared void](python-returns-a-result-that-was-declared-void.md) | wrong answer | 3 | fixed |
 | [A restored ledger is accepted if no launcher saw the commits that it lacks](restored-ledger-hides-a-commit-that-no-launcher-saw.md) | lost data | 3 | fixed |
@@ -78,25 +82,33 @@ Of 764 bugs, 730 are fixed and 34 are open.
 
 | bug | kind | rank | state |
 | --- | --- | --- | --- |
-| [A Zarr filter with big-endian numbers is refused as an unknown codec](a-big-endian-filter-is-called-an-unknown-codec.md) | lesser fault | 3 | open |
-| [An axis in `°E` is refused](a-degree-sign-in-units-is-refused.md) | lesser fault | 3 | open |
-| [A file that the script has just written is refused as replaced](a-new-file-is-refused-as-replaced.md) | lesser fault | 3 | open |
-| [Some files of five axes are refused, although one axis has length 1](some-files-of-five-axes-are-refused.md) | lesser fault | 3 | open |
-| [The line of progress counts each cell of a local file twice](the-progress-line-counts-each-cell-twice.md) | lesser fault | 3 | open |
+| [A new or remote store is refused if the script has changed its dates and let go of the Dataset](a-new-store-with-dates-of-the-scripts-own-is-refused.md) | broken promise | 3 | open |
+| [Appended hours are stored as fractions of the record's days](appended-hours-are-stored-as-fractions-of-days.md) | wrong answer | 3 | open |
 | [After arithmetic or a renaming, the census took nominal axes, or another field's map, for the grid](a-computed-dataset-falls-back-to-nominal-axes.md) | wrong answer | 1 | fixed |
+| [A pool reads the file that has replaced an open one](a-pool-reads-the-file-that-replaced-an-open-one.md) | wrong answer | 1 | fixed |
+| [A rotated pole was taken for the true one](a-rotated-pole-is-taken-for-the-true-one.md) | wrong answer | 1 | fixed |
+| [A stale valid range turned the strongest currents into land](a-stale-valid-range-turns-currents-into-land.md) | wrong answer | 1 | fixed |
 | [An array that a bucket did not list gave an empty catalog](absent-array-in-a-bucket-gives-empty-catalog.md) | wrong answer | 1 | fixed |
+| [An epoch with the day first gave dates in the first century](an-epoch-with-the-day-first.md) | wrong answer | 1 | fixed |
 | [The census copied a remote store that was gone as land, and one that was packed anew by its old scale](census-copies-a-remote-store-that-is-gone-as-land.md) | wrong answer | 1 | fixed |
 | [The census of a sliced Dataset did not watch its input while it copied it](census-does-not-watch-what-it-copies.md) | wrong answer | 1 | fixed |
 | [The census took the grid file of another region](census-takes-the-grid-file-of-another-region.md) | wrong answer | 1 | fixed |
 | [Files whose variables and axes had been renamed were left out](files-with-renamed-variables-are-left-out.md) | wrong answer | 1 | fixed |
 | [An incomplete copy beside a shared store became land](incomplete-copy-beside-a-shared-store-becomes-land.md) | wrong answer | 1 | fixed |
 | [A job missed a shard that had been absent when the script looked](job-misses-a-shard-that-was-absent-at-a-glance.md) | wrong answer | 1 | fixed |
+| [The outputs of joined files had dates that the input lacked](joined-files-give-dates-that-the-input-lacks.md) | wrong answer | 1 | fixed |
+| [The labels of one day were given the date of another](labels-of-one-day-get-the-date-of-another.md) | wrong answer | 1 | fixed |
+| [An eddy on the seam was cut in two if land had no coordinates](land-without-coordinates-opens-the-seam.md) | wrong answer | 1 | fixed |
 | [A machine that lost its mount reported its snapshots as land](machine-that-loses-its-mount-reports-land.md) | wrong answer | 1 | fixed |
+| [The members of an ensemble were tracked as time](members-of-an-ensemble-are-tracked-as-time.md) | wrong answer | 1 | fixed |
 | [One incomplete copy outvoted two whole ones](one-incomplete-copy-outvotes-the-whole-ones.md) | wrong answer | 1 | fixed |
 | [A remote store that was packed anew was unpacked by its old scale](remote-store-rewritten-after-open-uses-old-scale.md) | wrong answer | 1 | fixed |
 | [Chunks that were removed and copied back during a job became land](restaged-store-is-read-with-holes.md) | wrong answer | 1 | fixed |
 | [A resume mixed old and new depths and dates](resume-mixes-old-and-new-depths-and-dates.md) | wrong answer | 1 | fixed |
 | [A resume published what had been computed while chunks were missing](resume-publishes-what-was-read-from-damaged-input.md) | wrong answer | 1 | fixed |
+| [`--select` dropped the snapshot at the end of a range of numbers](select-drops-the-end-of-a-range.md) | wrong answer | 1 | fixed |
+| [`--select` ignored an end date without dashes](select-ignores-a-date-without-dashes.md) | wrong answer | 1 | fixed |
+| [`--ssh` measured the bottom level if levels counted upward](ssh-measures-the-bottom-level.md) | wrong answer | 1 | fixed |
 | [With `--ssh`, the first snapshot of a changing mask was used for all](ssh-takes-times-of-a-mask-for-levels.md) | wrong answer | 1 | fixed |
 | [Snapshots that were appended without consolidating were left out](stale-consolidated-metadata-hides-snapshots.md) | wrong answer | 1 | fixed |
 | [`.values` mixed old and new chunks](values-mix-old-and-new-chunks.md) | wrong answer | 1 | fixed |
@@ -108,7 +120,11 @@ Of 764 bugs, 730 are fixed and 34 are open.
 | [A script took unchanged input for changed after a job that only one machine had survived](a-job-after-one-survivor-calls-its-input-changed.md) | broken promise | 2 | fixed |
 | [The census used the first day's mask for all days, if each had its own file](a-mask-in-daily-files-is-that-of-the-first-day.md) | wrong answer | 2 | fixed |
 | [After `ds.uo * ds.mask`, the census turned velocities twice, or took centimetres for metres](a-masked-dataset-is-turned-twice.md) | wrong answer | 2 | fixed |
+| [A pool reads a store in the client's memory as empty](a-pool-reads-a-store-in-the-clients-memory-as-empty.md) | wrong answer | 2 | fixed |
 | [A file of h5netcdf that was opened again after a 503 hung its reader](a-repeated-opening-by-h5netcdf-hangs.md) | broken promise | 2 | fixed |
+| [A mask that ran the other way was applied by index](a-reversed-mask-is-applied-by-index.md) | wrong answer | 2 | fixed |
+| [A short first step in time ended all tracks](a-short-first-step-ends-all-tracks.md) | wrong answer | 2 | fixed |
+| [A fold was not seen after a stride, or along a column](a-thinned-or-transposed-fold-is-not-seen.md) | wrong answer | 2 | fixed |
 | [With an older xarray, a replaced store gave new cells under old dates](an-older-xarray-gets-the-old-dates.md) | wrong answer | 2 | fixed |
 | [A replaced store went unnoticed beneath a graph that was optimized or inlined](an-optimized-graph-hides-its-input.md) | wrong answer | 2 | fixed |
 | [An output store that a callback names and fills is taken for changed input](an-output-store-that-a-callback-names-is-taken-for-input.md) | broken promise | 2 | fixed |
@@ -141,7 +157,10 @@ Of 764 bugs, 730 are fixed and 34 are open.
 | [Input that xarray or Zarr read after loading could change unseen](input-that-its-library-reads-after-loading-is-mixed.md) | wrong answer | 2 | fixed |
 | [A replaced store or file that only its own library can read got the old dates](input-that-the-engine-cannot-read-gets-the-old-dates.md) | wrong answer | 2 | fixed |
 | [An anomaly had the mean of one version of a store and the cells of another](mean-before-the-job-is-of-another-version.md) | wrong answer | 2 | fixed |
+| [`--measure` refused a map that the grid file had too](measure-refuses-a-map-in-several-files.md) | broken promise | 2 | fixed |
+| [`ModelGrid` took the north fold for an edge](model-grid-takes-the-fold-for-an-edge.md) | wrong answer | 2 | fixed |
 | [A replaced store was read under the dates that xarray had loaded](new-cells-get-the-old-dates.md) | wrong answer | 2 | fixed |
+| [`bw.census` returned dates of other calendars as Gregorian](other-calendars-are-returned-as-gregorian.md) | wrong answer | 2 | fixed |
 | [What xarray's outer join had padded with NaN was land to the census](outer-join-of-files-drops-eddies.md) | wrong answer | 2 | fixed |
 | [A part of a forecast that had moved on got the new cells under the old dates](part-of-a-forecast-gets-the-old-dates.md) | wrong answer | 2 | fixed |
 | [A file that was copied over itself was read as zeros](recopied-file-is-read-as-zeros.md) | wrong answer | 2 | fixed |
@@ -152,12 +171,14 @@ Of 764 bugs, 730 are fixed and 34 are open.
 | [A file server that stopped during a listing held the job for ever](stalled-listing-of-a-store-hangs-the-job.md) | hang | 2 | fixed |
 | [The census took months for levels, and depth for x or for time](the-census-takes-axes-for-what-they-say-they-are-not.md) | wrong answer | 2 | fixed |
 | [The check for a replaced remote file hung for ever after a 503](the-check-for-a-replaced-file-hangs-after-a-503.md) | hang | 2 | fixed |
+| [`tracks` scaled a packed catalog twice](tracks-scales-a-packed-catalog-twice.md) | wrong answer | 2 | fixed |
 | [`u` and `v` of different regions were paired](u-and-v-of-different-regions-are-paired.md) | wrong answer | 2 | fixed |
 | [An unsigned coordinate was read as signed](unsigned-coordinate-is-read-as-signed.md) | wrong answer | 2 | fixed |
 | [A callback's own read of declared remote input took another version](values-of-declared-remote-input-are-of-another-version.md) | wrong answer | 2 | fixed |
 | [A variable behind two links was read from the wrong file](variable-behind-a-soft-link-is-read-from-the-wrong-file.md) | wrong answer | 2 | fixed |
 | [A 503 failed the census's copy of a remote file, or a mean before the job](a-503-fails-the-copy-of-a-remote-file.md) | broken promise | 3 | fixed |
 | [A page of links with no length and no `<html>`, which is always cut at one byte, drops snapshots](a-bare-page-that-is-always-cut-drops-snapshots.md) | wrong answer | 3 | fixed |
+| [A Zarr filter with big-endian numbers is refused as an unknown codec](a-big-endian-filter-is-called-an-unknown-codec.md) | lesser fault | 3 | fixed |
 | [A C-grid gets other coordinates once no file that the census sees has the maps of its cells](a-c-grid-without-the-maps-of-its-cells-gets-other-coordinates.md) | wrong answer | 3 | fixed |
 | [A callback could read days of a growing remote store that another had not seen](a-callback-reads-days-that-another-did-not-see.md) | wrong answer | 3 | fixed |
 | [A census in another thread ended the watch of this one's copy](a-census-in-another-thread-ends-the-watch.md) | wrong answer | 3 | fixed |
@@ -168,12 +189,14 @@ Of 764 bugs, 730 are fixed and 34 are open.
 | [A chunk that was a link to nowhere was land outside a job](a-dangling-link-is-land-outside-a-job.md) | wrong answer | 3 | fixed |
 | [A variable that had got a date from another store was refused as replaced](a-date-from-another-store-is-refused-as-replaced.md) | broken promise | 3 | fixed |
 | [A path in `rereadable=` that a later callback opened could change unseen](a-declared-path-that-a-later-callback-opens-is-not-watched.md) | wrong answer | 3 | fixed |
+| [An axis in `°E` is refused](a-degree-sign-in-units-is-refused.md) | lesser fault | 3 | fixed |
 | [A field that named two longitudes got the first](a-field-that-names-two-longitudes-gets-the-first.md) | wrong answer | 3 | fixed |
 | [The census refused a Dataset that also held `relative_vorticity`](a-field-with-lat-in-its-name-is-a-moving-grid.md) | broken promise | 3 | fixed |
 | [A file that tasks of Dask had read only on a host that is lost is no longer watched](a-file-that-only-a-lost-hosts-tasks-read-is-not-watched.md) | wrong answer | 3 | fixed |
 | [A memory map that the job fills is taken for changed input after a recovery](a-filled-array-is-changed-input-after-a-recovery.md) | broken promise | 3 | fixed |
 | [A Zarr array that the job filled was taken for changed input after a recovery](a-filled-zarr-array-is-changed-input-after-a-recovery.md) | broken promise | 3 | fixed |
 | [A folder or a link that the job's own program put beneath a declared path was refused](a-folder-that-a-program-moves-into-a-declared-path-is-refused.md) | broken promise | 3 | fixed |
+| [A killed reader of headers had its file called damaged](a-killed-reader-of-headers-blames-its-file.md) | broken promise | 3 | fixed |
 | [A Dataset of NEMO was refused once `nav_lon` was dropped](a-known-grid-is-refused-once-nav-lon-is-dropped.md) | broken promise | 3 | fixed |
 | [A lag of a recent file's field is refused if the script no longer holds the field](a-lag-of-a-forgotten-field-is-refused-as-replaced.md) | broken promise | 3 | fixed |
 | [A machine without the result does not say that the input has changed](a-machine-without-the-result-does-not-name-changed-input.md) | broken promise | 3 | fixed |
@@ -229,10 +252,13 @@ Of 764 bugs, 730 are fixed and 34 are open.
 | [A NetCDF-4 variable that stops short was misread through xarray](short-variable-is-misread-through-xarray.md) | wrong answer | 3 | fixed |
 | [A file of a few kilobytes took all memory](small-file-takes-all-memory.md) | crash | 3 | fixed |
 | [Some changes to the files of tasks go unseen](some-changes-to-the-files-of-tasks-go-unseen.md) | wrong answer | 3 | fixed |
+| [Some files of five axes are refused, although one axis has length 1](some-files-of-five-axes-are-refused.md) | lesser fault | 3 | fixed |
 | [Eastward velocities were taken to point along x, whatever their `grid_mapping` said](the-grid-mapping-of-eastward-velocities-is-not-read.md) | wrong answer | 3 | fixed |
 | [The metadata of a remote store that only a callback opened could change unseen](the-metadata-of-a-callbacks-remote-store-is-not-compared.md) | wrong answer | 3 | fixed |
+| [The line of progress counts each cell of a local file twice](the-progress-line-counts-each-cell-twice.md) | lesser fault | 3 | fixed |
 | [Whether the census refused packed land depended on the blocks](the-refusal-of-packed-land-depends-on-the-blocks.md) | wrong answer | 3 | fixed |
 | [Files that programs read for a mean before the job are not watched](the-script-does-not-see-what-its-tasks-programs-read.md) | wrong answer | 3 | fixed |
+| [`tracks` named the wrong cause for a catalog that was saved again](tracks-blames-the-calendar-for-a-spreadsheet.md) | broken promise | 3 | fixed |
 | [`link/../x.nc` named another file than it does for the system](two-dots-after-a-link-name-another-file.md) | wrong answer | 3 | fixed |
 | [Uneven levels, of which one was empty, were refused as an outer join](uneven-levels-are-taken-for-an-outer-join.md) | broken promise | 3 | fixed |
 
@@ -240,32 +266,51 @@ Of 764 bugs, 730 are fixed and 34 are open.
 
 | bug | kind | rank | state |
 | --- | --- | --- | --- |
-| [A policy that forbids only the output's own key is noticed only when the job is done](a-forbidden-key-is-noticed-only-at-the-end.md) | lesser fault | 3 | open |
-| [A holder that returns alone does not say that the output was published elsewhere](a-lone-holder-does-not-say-that-the-output-exists.md) | lesser fault | 3 | open |
 | [Under `blockwork node`, an append with nothing new computes the last one again](a-node-repeats-the-last-append.md) | lesser fault | 3 | open |
 | [An append that woke late cut a later one back](a-late-append-cuts-a-later-one-back.md) | lost data | 1 | fixed |
+| [A pool that is started again replaces a later output](a-restarted-pool-replaces-a-later-output.md) | lost data | 1 | fixed |
 | [A result is read from the file that it has replaced](a-result-is-read-from-the-file-that-it-replaced.md) | wrong answer | 1 | fixed |
+| [A resume puts an old catalog over a newer one](a-resume-puts-an-old-catalog-over-a-newer-one.md) | lost data | 1 | fixed |
+| [An append that stalls in its rename replaces a later census](a-stalled-append-replaces-a-later-census.md) | lost data | 1 | fixed |
+| [An append changes what earlier values mean](an-append-changes-what-earlier-values-mean.md) | wrong answer | 1 | fixed |
+| [An append erases rows if the labels were deleted](an-append-erases-rows-if-its-labels-are-gone.md) | lost data | 1 | fixed |
+| [An append extends the labels of another Dataset's census](an-append-extends-the-labels-of-another-dataset.md) | wrong answer | 1 | fixed |
+| [An append rounds the dates that were saved](an-append-rounds-the-dates-that-were-saved.md) | lost data | 1 | fixed |
+| [An append rounds the new part's integers](an-append-rounds-the-new-parts-integers.md) | wrong answer | 1 | fixed |
+| [An append skips a day that came late](an-append-skips-a-day-that-came-late.md) | wrong answer | 1 | fixed |
 | [`--check` replaced the job's own input](check-replaces-the-input.md) | lost data | 1 | fixed |
 | [A second run destroyed what the user had corrected or appended](edited-outputs-are-destroyed.md) | lost data | 1 | fixed |
+| [Encoded dates wrap around](encoded-dates-wrap-around.md) | wrong answer | 1 | fixed |
 | [A job that failed left neither the old store nor the new in a bucket](failed-job-destroys-the-earlier-store-in-a-bucket.md) | lost data | 1 | fixed |
 | [A job that failed left new labels beside the old catalog](failed-job-replaces-one-of-its-outputs.md) | lost data | 1 | fixed |
 | [A job destroyed a file that the user had derived from an output](files-that-no-job-wrote-are-destroyed.md) | lost data | 1 | fixed |
 | [A job replaced an input that was not opened by its plain path](job-replaces-an-input-opened-through-fsspec.md) | lost data | 1 | fixed |
 | [A job replaced an input that was opened with `storage_options`](job-replaces-its-input-behind-a-bucket-alias.md) | lost data | 1 | fixed |
 | [A lazy result showed a later job's cells](lazy-netcdf-result-shows-a-later-jobs-cells.md) | wrong answer | 1 | fixed |
+| [Missing text becomes the word nan](missing-text-becomes-the-word-nan.md) | wrong answer | 1 | fixed |
 | [What a slow `finish` had added to an output was lost](slow-finish-has-its-output-published-again.md) | lost data | 1 | fixed |
 | [`synth` and `report` replaced any file](synth-and-report-destroy-any-file.md) | lost data | 1 | fixed |
+| [Time bounds get other units than their times](time-bounds-get-other-units-than-their-times.md) | wrong answer | 1 | fixed |
+| [Two appends of the same days both succeed, and one is lost](two-appends-of-one-day-both-succeed.md) | lost data | 1 | fixed |
 | [A damaged draft was published](a-damaged-draft-is-published.md) | wrong answer | 2 | fixed |
 | [A failed read put the seal over a store's metadata](a-failed-read-puts-the-seal-over-a-stores-metadata.md) | wrong answer | 2 | fixed |
+| [An append that is killed, or collides with another, blocks the next](a-killed-append-blocks-the-next.md) | broken promise | 2 | fixed |
 | [`write_by_rename` in a stalled `finish` replaced a newer file](a-stalled-finish-overwrites-newer-work.md) | lost data | 2 | fixed |
+| [A value becomes NetCDF's default fill](a-value-becomes-netcdfs-default-fill.md) | wrong answer | 2 | fixed |
+| [An append drops the encoding of coordinates](an-append-drops-the-encoding-of-coordinates.md) | broken promise | 2 | fixed |
+| [An append of only text replaces another job's part](an-append-of-only-text-replaces-another-jobs-part.md) | lost data | 2 | fixed |
+| [An append rounds reals to a record of integers with a fill value](an-append-rounds-reals-to-integers-with-a-fill-value.md) | wrong answer | 2 | fixed |
+| [Without extended attributes, an unchanged catalog is called changed](an-unchanged-catalog-is-called-changed-on-nfs.md) | broken promise | 2 | fixed |
 | [Half of an upload could land on top of its repeat](broken-upload-overwrites-its-repeat.md) | broken promise | 2 | fixed |
 | [What a user adds to an output while `finish` runs is replaced by a later job](edit-during-finish-is-replaced-later.md) | lost data | 2 | fixed |
 | [An empty word shifted a column's meanings, and dropped rows](empty-word-shifts-meanings-and-drops-rows.md) | wrong answer | 2 | fixed |
 | [A job whose `finish` added to its output could neither run twice nor survive a death](finish-that-adds-to-the-output-fails-the-job.md) | broken promise | 2 | fixed |
 | [A full disk crashed the writer of NetCDF](full-disk-crashes-the-netcdf-writer.md) | crash | 2 | fixed |
+| [On a slow link, two holders keep aborting each other's uploads](holders-abort-each-others-slow-uploads.md) | broken promise | 2 | fixed |
 | [A writer whose disk hung during `finish` was never replaced](hung-disk-of-the-writer-stops-delivery.md) | hang | 2 | fixed |
 | [A late copy made a new store in a bucket unreadable](late-copy-spoils-a-published-store.md) | wrong answer | 2 | fixed |
 | [Listing a large store in a bucket costs the writer its role](listing-a-large-store-costs-the-writer-its-role.md) | hang | 2 | fixed |
+| [Without extended attributes, an append removes the seal of the next](overlapping-appends-lose-the-seal-on-nfs.md) | broken promise | 2 | fixed |
 | [Removing a large earlier store costs the writer its role](removing-an-earlier-store-costs-the-writer-its-role.md) | broken promise | 2 | fixed |
 | [A resume vouched for a store with a damaged chunk](resume-keeps-a-damaged-store.md) | wrong answer | 2 | fixed |
 | [A store that was slow to join an upload's parts cost the writer its role](slow-joining-of-parts-costs-the-writer-its-role.md) | hang | 2 | fixed |
@@ -274,8 +319,11 @@ Of 764 bugs, 730 are fixed and 34 are open.
 | [A store in a bucket lacked chunks after status 0](status-0-with-chunks-missing-in-a-bucket.md) | wrong answer | 2 | fixed |
 | [Tombstones that a server cannot remove make a store unreadable](tombstones-that-stay-make-a-store-unreadable.md) | broken promise | 2 | fixed |
 | [Two jobs at once left some outputs of each, and both exited with 0](two-jobs-mix-their-outputs.md) | wrong answer | 2 | fixed |
+| [A damaged file of a Parquet folder is published if it has its size and time](a-damaged-parquet-file-is-published.md) | wrong answer | 3 | fixed |
 | [A failed write while NetCDF closed a file crashed the writer](a-failed-write-while-netcdf-closes-crashes-the-writer.md) | crash | 3 | fixed |
 | [In C++, a field that is declared with the attributes of a packed variable is unpacked twice](a-field-written-in-cpp-is-unpacked-twice.md) | wrong answer | 3 | fixed |
+| [A policy that forbids only the output's own key is noticed only when the job is done](a-forbidden-key-is-noticed-only-at-the-end.md) | lesser fault | 3 | fixed |
+| [A holder that returns alone does not say that the output was published elsewhere](a-lone-holder-does-not-say-that-the-output-exists.md) | lesser fault | 3 | fixed |
 | [A machine that woke after the job had ended left staged pieces in the bucket](a-machine-that-wakes-leaves-staged-pieces.md) | broken promise | 3 | fixed |
 | [In Zarr, a NaN among the missing values leaves the others unmasked](a-nan-among-missing-values-unmasks-the-others.md) | wrong answer | 3 | fixed |
 | [A staged piece that the store takes after the last clean-up stays in the bucket](a-piece-in-flight-is-left-in-a-bucket.md) | broken promise | 3 | fixed |
@@ -284,8 +332,13 @@ Of 764 bugs, 730 are fixed and 34 are open.
 | [A small result cannot be written if Zarr is set to version 2](a-small-result-follows-zarrs-default-version.md) | broken promise | 3 | fixed |
 | [A stalled writer whose ledger was lost replaced the next run's output](a-stalled-writer-of-a-lost-ledger-replaces-the-output.md) | wrong answer | 3 | fixed |
 | [Where deletes have no conditions, `finish` cannot add its array a second time](a-tombstone-that-stays-blocks-an-added-array.md) | broken promise | 3 | fixed |
+| [On NFS, a writer puts back the output that it has replaced](a-writer-puts-back-what-it-has-replaced.md) | broken promise | 3 | fixed |
+| [An append leaves the dates out of order](an-append-leaves-the-dates-out-of-order.md) | lesser fault | 3 | fixed |
 | [An attribute's name fails a NetCDF output only after the job has run](an-attributes-name-fails-netcdf-after-the-job.md) | broken promise | 3 | fixed |
 | [In Zarr, an infinity among the missing values leaves the others unmasked](an-infinity-among-missing-values-unmasks-the-others.md) | wrong answer | 3 | fixed |
+| [An output inside another is refused only at the end](an-output-inside-another-is-refused-only-at-the-end.md) | lesser fault | 3 | fixed |
+| [An output inside a Parquet folder is refused only after the job's work](an-output-inside-parquet-is-refused-late.md) | lesser fault | 3 | fixed |
+| [An undecoded copy turns durations into integers](an-undecoded-copy-turns-durations-into-integers.md) | broken promise | 3 | fixed |
 | [A store that `finish` had changed showed wrong cells after a job failed to replace it](changed-store-shows-wrong-cells-after-a-failed-job.md) | wrong answer | 3 | fixed |
 | [An edited output is lost if its next writer dies before it has kept it](death-before-a-lent-output-is-kept.md) | lost data | 3 | fixed |
 | [On NFS, a death between two renames lost the earlier output](death-while-the-name-is-vacant-loses-the-earlier-output.md) | lost data | 3 | fixed |
@@ -314,10 +367,20 @@ Of 764 bugs, 730 are fixed and 34 are open.
 | bug | kind | rank | state |
 | --- | --- | --- | --- |
 | [Several machines refuse a job that began on one, if its input is on a local disk](a-fleet-refuses-a-job-that-began-on-one-machine.md) | broken promise | 3 | open |
+| [A set of strings that a callback makes itself has another order on a pool, and in a resume](a-set-that-a-callback-makes-has-another-order.md) | unnoticed change | 3 | open |
 | [An undeclared file that is edited during a launch is not noticed](an-undeclared-file-that-is-edited-during-a-launch-is-not-noticed.md) | unnoticed change | 3 | open |
 | [Only one machine knew which file a finished job had read, and another gave the old result](a-finished-jobs-notes-were-known-to-one-machine.md) | wrong answer | 1 | fixed |
+| [A resume gives a job the result of one that the script has skipped](a-job-gets-the-result-of-a-skipped-one.md) | wrong answer | 1 | fixed |
+| [A machine whose ledger is mounted late passes for one of the first launch](a-late-mount-gives-the-ticket-of-the-first-launch.md) | wrong answer | 1 | fixed |
+| [A pool has two copies of a module's object](a-pool-has-two-copies-of-a-modules-object.md) | wrong answer | 1 | fixed |
+| [A pool runs a module that has changed since the client loaded it](a-pool-runs-code-that-the-client-has-not-loaded.md) | wrong answer | 1 | fixed |
+| [A pool gives each variable the mean of another](a-pool-walks-a-set-in-another-order.md) | wrong answer | 1 | fixed |
+| [A pool's answer freezes the variables of the script's class](a-pools-answer-replaces-the-methods-of-a-class.md) | wrong answer | 1 | fixed |
+| [A requeue counts `BLOCKWORK_UNCHANGED=1` again](a-requeue-counts-the-word-in-the-environment-again.md) | wrong answer | 1 | fixed |
+| [A resume mixes two orders of a set](a-resume-mixes-two-orders-of-a-set.md) | wrong answer | 1 | fixed |
 | [A resume mixed old and new cells of an array that was open for writing](changed-input-that-is-open-for-writing-is-mixed.md) | wrong answer | 1 | fixed |
 | [`--from-start` mixed old and new beside a running machine that had never read the changed file](from-start-beside-a-machine-without-notes-mixes-old-and-new.md) | wrong answer | 1 | fixed |
+| [Machines that were started during one pause count as one launch](machines-of-one-pause-share-a-ticket.md) | wrong answer | 1 | fixed |
 | [One machine refused a finished job, and the others went on from its result](one-machine-refuses-a-finished-job-and-the-rest-go-on.md) | wrong answer | 1 | fixed |
 | [One machine refused a resume, and the others mixed old and new](one-machine-refuses-and-the-rest-mix-old-and-new.md) | wrong answer | 1 | fixed |
 | [Removing a temporary folder hid a change to input of the same name](removing-a-temporary-folder-hides-changed-input.md) | wrong answer | 1 | fixed |
@@ -342,6 +405,8 @@ Of 764 bugs, 730 are fixed and 34 are open.
 | [New input in `L2` was missed if the job wrote like names in `L3`](a-numbered-folder-of-input-is-taken-for-output.md) | wrong answer | 2 | fixed |
 | [A job failed if a callback or an argument held a string from a NumPy array](a-numpy-string-fails-the-fingerprint.md) | crash | 2 | fixed |
 | [A resume missed that a path led to another file than before](a-path-leads-to-another-file-and-resume-misses-it.md) | wrong answer | 2 | fixed |
+| [A pool ignores `np.errstate` in a call of the library](a-pool-ignores-the-clients-settings.md) | broken promise | 2 | fixed |
+| [A pool misses a module's setting that is read by `getattr`](a-pool-misses-a-setting-that-is-read-by-getattr.md) | wrong answer | 2 | fixed |
 | [A machine that returned stopped a sound script, for a change after its job had finished](a-returning-machine-stops-a-script-for-a-later-change.md) | broken promise | 2 | fixed |
 | [A sampled state was written past the end of its buffer](a-sampled-state-overruns-its-buffer.md) | crash | 2 | fixed |
 | [A setting was missed because a part of its name seemed to describe the machine](a-setting-is-missed-for-a-part-of-its-name.md) | wrong answer | 2 | fixed |
@@ -376,6 +441,7 @@ Of 764 bugs, 730 are fixed and 34 are open.
 | [On separate machines, a resumed script kept the result of a job whose callbacks had read a file that was changed since](resumed-script-keeps-a-result-whose-dependencies-changed.md) | wrong answer | 2 | fixed |
 | [A resumed script got the census of an object that had been replaced](resumed-script-keeps-the-census-of-a-replaced-object.md) | wrong answer | 2 | fixed |
 | [Under Slurm, a finished job's old result was given although its file was gone, or one node had refused it](slurm-gives-a-result-that-one-node-has-refused.md) | wrong answer | 2 | fixed |
+| [The first fixes of pools and resumes made one object of two, and refused sound jobs](the-first-fixes-of-pools-and-resumes-had-faults.md) | wrong answer | 2 | fixed |
 | [A resume of a C++ job overwrote the files that its callbacks had written](trying-the-callbacks-overwrites-their-files.md) | lost data | 2 | fixed |
 | [`BLOCKWORK_UNCHANGED=0` said that nothing had changed](unchanged-0-counted-as-set.md) | wrong answer | 2 | fixed |
 | [`--unchanged` also covered a second change to a program, a package or another machine's file](unchanged-covers-a-second-change-to-a-program-or-a-package.md) | wrong answer | 2 | fixed |
@@ -397,7 +463,9 @@ Of 764 bugs, 730 are fixed and 34 are open.
 | [A memory map that callbacks fill by way of a helper or a dict is taken for input](a-map-that-a-helper-fills-is-taken-for-input.md) | broken promise | 3 | fixed |
 | [A late module was missed under `PYTHONPYCACHEPREFIX`](a-module-is-missed-if-its-bytecode-is-elsewhere.md) | wrong answer | 3 | fixed |
 | [A namelist that named the script's new working directory refused a resume](a-namelist-in-a-new-working-directory-refuses-a-resume.md) | broken promise | 3 | fixed |
+| [A job that names a `numba.stencil` raises a TypeError](a-numba-stencil-fails-the-fingerprint.md) | crash | 3 | fixed |
 | [A package's own start time was taken for a setting](a-packages-own-start-time-is-taken-for-a-setting.md) | broken promise | 3 | fixed |
+| [A pool drops an attribute that the script has set on a DataFrame](a-pool-drops-an-attribute-of-a-table.md) | wrong answer | 3 | fixed |
 | [On a busy host, a returning machine's report still stopped a sound C++ job](a-question-to-the-trials-that-comes-in-parts-stops-a-sound-job.md) | broken promise | 3 | fixed |
 | [A removed file that the job had made again refused a later resume](a-removed-file-that-the-job-made-again-refuses-a-resume.md) | broken promise | 3 | fixed |
 | [One machine's report stops a sound job if each has its own copy of a large file that callbacks read](a-report-about-own-copies-stops-a-sound-job.md) | broken promise | 3 | fixed |
@@ -434,12 +502,9 @@ Of 764 bugs, 730 are fixed and 34 are open.
 | bug | kind | rank | state |
 | --- | --- | --- | --- |
 | [SIGTERM to every process loses the work since the last commit if callbacks run programs](sigterm-to-every-process-loses-work-if-callbacks-run-programs.md) | broken promise | 2 | open |
-| [A call that runs no job fails on a pool](a-call-that-runs-no-job-fails-on-a-pool.md) | broken promise | 3 | open |
-| [A script that fails after quick calls does not name the folder that it keeps](a-failed-script-does-not-name-its-folder.md) | lesser fault | 3 | open |
-| [A script that ends well in a resume keeps its folder](a-resumed-script-keeps-its-folder.md) | lesser fault | 3 | open |
+| [A requeued batch script fails at the first of two finished appends](a-requeued-script-fails-at-an-earlier-append.md) | broken promise | 3 | open |
 | [A script that writes a catalog and then appends to it cannot be resumed](a-script-is-not-resumed-after-it-extends-its-own-catalog.md) | broken promise | 3 | open |
-| [A script cannot be resumed if a job has read its record between two appends](a-script-with-a-job-between-two-appends-is-not-resumed.md) | broken promise | 3 | open |
-| [A second SIGTERM kills a census that has just stopped waiting for its ledger](a-second-sigterm-takes-the-last-message.md) | broken promise | 3 | open |
+| [On separate machines, a script cannot be resumed if a job has read its record between two appends](a-script-with-a-job-between-two-appends-is-not-resumed.md) | broken promise | 3 | open |
 | [Under Slurm, a script fails if its machine stalls while the script's own code writes NetCDF](a-stall-while-a-script-writes-netcdf-fails-it.md) | broken promise | 3 | open |
 | [A stalled writer of a dropped start replaced the output](a-stalled-writer-of-a-dropped-start-replaces-the-output.md) | wrong answer | 1 | fixed |
 | [The resume that nodes advised ran a program's first job on the commit of its second](advised-resume-of-a-later-job-runs-the-first-on-its-commit.md) | wrong answer | 1 | fixed |
@@ -470,9 +535,11 @@ Of 764 bugs, 730 are fixed and 34 are open.
 | [On separate machines, work on an edited output passed for work on the one that was written again](a-commit-of-an-edited-output-passes-for-one-of-the-new.md) | wrong answer | 2 | fixed |
 | [A program with a new `--jobs-dir` waited for ever on a ledger that had been used](a-new-jobs-dir-on-a-used-ledger-hangs.md) | hang | 2 | fixed |
 | [On local machines, an output that was removed stranded a reader that had been stopped or killed](a-removed-store-strands-its-stopped-reader.md) | lost data | 2 | fixed |
+| [A requeued batch script fails at one of its calls](a-requeued-script-fails-at-one-of-its-calls.md) | broken promise | 2 | fixed |
 | [On separate machines, a resume did not check the census's map, nor some outputs of `bw.reduce`](a-resume-on-nodes-passes-over-files-that-are-written-whole.md) | wrong answer | 2 | fixed |
 | [On separate machines, an output that a resume wrote again stranded the job that read it](a-rewritten-output-strands-a-job-on-nodes.md) | lost data | 2 | fixed |
 | [A script that was started again on new stores exited with 0, though its last output was gone](a-script-exits-with-0-without-its-last-output.md) | broken promise | 2 | fixed |
+| [A script that stops just after an append is not resumed](a-script-is-not-resumed-just-after-an-append.md) | broken promise | 2 | fixed |
 | [A program that had removed its job's directory aborted as it ended](a-script-that-removes-its-job-directory-aborts-at-exit.md) | crash | 2 | fixed |
 | [A script that removes or renames an output which a later job has read cannot be resumed](a-script-that-tidies-its-outputs-cannot-be-resumed.md) | lost data | 2 | fixed |
 | [A script failed on a machine that stalled just after it had published a census's catalog](a-stalled-writer-of-a-census-fails-its-script.md) | broken promise | 2 | fixed |
@@ -501,12 +568,16 @@ Of 764 bugs, 730 are fixed and 34 are open.
 | [A job that reads an output to which `finish` has added cannot be resumed](resume-rewrites-an-amended-output-and-strands-the-next-job.md) | lost data | 2 | fixed |
 | [A script that had called `os.chdir` could not be resumed](script-that-changes-directory-cannot-be-resumed.md) | broken promise | 2 | fixed |
 | [A signal to stop was forgotten if the job ended before it had saved](sigterm-is-forgotten-by-the-next-job.md) | broken promise | 2 | fixed |
+| [A job outlasted its grace while the bucket of its output was silent](sigterm-outlasts-the-grace.md) | broken promise | 2 | fixed |
+| [SIGUSR1 killed a job that was writing its output](sigusr1-kills-a-job-that-is-publishing.md) | broken promise | 2 | fixed |
 | [Under Slurm, the advice was to resume one machine's store](slurm-advises-resuming-one-machines-store.md) | hang | 2 | fixed |
 | [Under Slurm, `--from-start` was ignored on nodes whose disks had been wiped](slurm-ignores-from-start-on-wiped-stores.md) | hang | 2 | fixed |
 | [Slurm's warning of the time limit lost a job's work if its callbacks ran programs](slurms-warning-loses-work-if-callbacks-run-programs.md) | broken promise | 2 | fixed |
 | [After a signal, `blockwork slurm` waited for a dead node](stop-after-a-nodes-death-waits-for-the-dead-node.md) | hang | 2 | fixed |
 | [A store in a Slurm directory that had been moved resumed another job](store-of-a-moved-slurm-directory-resumes-another-job.md) | wrong answer | 2 | fixed |
 | [After an upgrade, a resume passed over the commit and began a new job](upgraded-resume-silently-starts-again.md) | broken promise | 2 | fixed |
+| [A call that runs no job fails on a pool](a-call-that-runs-no-job-fails-on-a-pool.md) | broken promise | 3 | fixed |
+| [A script that fails after quick calls does not name the folder that it keeps](a-failed-script-does-not-name-its-folder.md) | lesser fault | 3 | fixed |
 | [On separate machines, a program could not be resumed once a finished job's input had been restored](a-finished-job-on-restored-input-strands-its-program.md) | lost data | 3 | fixed |
 | [A finished job waited for ever to hash an earlier output whose storage hung](a-finished-job-waits-for-ever-to-hash-an-earlier-output.md) | hang | 3 | fixed |
 | [A script hung for good if its leader stalled with a file locked](a-held-leader-keeps-its-lock-for-ever.md) | hang | 3 | fixed |
@@ -514,6 +585,7 @@ Of 764 bugs, 730 are fixed and 34 are open.
 | [A machine that came late was refused if the `--jobs-dir` had been too full for a result](a-late-machine-takes-a-full-jobs-dir-for-a-new-one.md) | broken promise | 3 | fixed |
 | [A stalled leader was not held back if a thread had run its job](a-leader-whose-job-ran-on-a-thread-is-not-held-back.md) | broken promise | 3 | fixed |
 | [A machine that woke in a later start's first job lost its notes of that work](a-machine-that-wakes-in-a-later-start-loses-its-notes.md) | wrong answer | 3 | fixed |
+| [A pool gave its machines 22 s to leave, whatever the job's `--grace`](a-pool-ignores-the-grace.md) | broken promise | 3 | fixed |
 | [A program could be resumed while it ran between two of its jobs](a-program-is-resumed-while-it-runs-between-jobs.md) | broken promise | 3 | fixed |
 | [A refused resume on more nodes raised for good the count that a resume needs](a-refused-resume-raises-the-count-of-nodes.md) | broken promise | 3 | fixed |
 | [On separate machines, a launch that had been refused misled later resumes](a-refused-skip-misleads-later-resumes-on-nodes.md) | lost data | 3 | fixed |
@@ -521,9 +593,12 @@ Of 764 bugs, 730 are fixed and 34 are open.
 | [A writer with a folder of its own cannot rejoin its script if it was killed just after it had published](a-restarted-writer-takes-its-own-file-for-anothers.md) | broken promise | 3 | fixed |
 | [After `--jobs-dir` is restored to before a `--from-start`, the next one fails](a-restored-jobs-dir-needs-from-start-twice.md) | broken promise | 3 | fixed |
 | [In a resumed script, `compute(append_dim=)` also returned what later calls had appended](a-resumed-append-returns-later-parts-too.md) | wrong answer | 3 | fixed |
+| [A script that ends well in a resume keeps its folder](a-resumed-script-keeps-its-folder.md) | lesser fault | 3 | fixed |
 | [A machine that returned as its script ended took an output on another's disk for gone](a-returning-machine-calls-the-last-output-gone.md) | broken promise | 3 | fixed |
 | [A script that resumed itself after a stall found its standard input used up](a-script-that-resumes-itself-finds-its-input-used-up.md) | wrong answer | 3 | fixed |
 | [A script that never makes its finished job again is refused, if no later job had begun](a-script-that-skips-its-latest-job-is-refused.md) | broken promise | 3 | fixed |
+| [A script whose forked children have made calls is not resumed](a-script-with-calls-in-children-is-not-resumed.md) | broken promise | 3 | fixed |
+| [A second SIGTERM killed a census that had just stopped waiting for its ledger](a-second-sigterm-takes-the-last-message.md) | broken promise | 3 | fixed |
 | [A stalled writer with a folder of its own took its own file for a later job's](a-stalled-writer-takes-its-own-file-for-anothers.md) | broken promise | 3 | fixed |
 | [A start was taken for begun before it had passed over a lost one](a-start-is-taken-for-begun-before-it-has-passed-over-a-lost-one.md) | broken promise | 3 | fixed |
 | [A job that was stopped waited 45 s to hash input whose storage hung](a-stopped-job-waits-to-hash-hung-input.md) | hang | 3 | fixed |
@@ -532,9 +607,11 @@ Of 764 bugs, 730 are fixed and 34 are open.
 | [On separate machines, an amended output that was gone stranded the job that read it](an-amended-output-that-is-gone-strands-a-job-on-nodes.md) | lost data | 3 | fixed |
 | [One launch of an earlier version on this version's store left a job that neither resumed](an-earlier-node-spoils-this-versions-store.md) | lost data | 3 | fixed |
 | [On separate machines, an edited output passed for the same input beside one that was written again](an-edited-output-passes-beside-one-that-is-written-again.md) | wrong answer | 3 | fixed |
+| [`cancel()` cancels another client's job](cancel-hits-another-clients-job.md) | broken promise | 3 | fixed |
 | [A census in Python saved nothing if one Ctrl-C reached the script as SIGTERM first](census-counts-a-ctrl-c-that-was-passed-on-twice.md) | broken promise | 3 | fixed |
 | [`bw.census` failed under `--check`](census-from-python-fails-under-check.md) | broken promise | 3 | fixed |
 | [A resumed script waited for a finished job's ledger without a word, and ignored Ctrl-C](ctrl-c-is-ignored-while-a-finished-jobs-ledger-is-silent.md) | hang | 3 | fixed |
+| [Ctrl-C was lost if it came just as a Python job started its machines](ctrl-c-is-lost-as-a-job-starts.md) | broken promise | 3 | fixed |
 | [A new store waited for ever for an earlier version's ledger in etcd or a bucket](earlier-ledger-in-etcd-or-a-bucket-is-waited-for.md) | hang | 3 | fixed |
 | [On nodes with `--jobs-dir`, `--from-start` was always ignored](from-start-is-always-ignored-with-jobs-dir.md) | broken promise | 3 | fixed |
 | [Stores from before a `--from-start` ignored the next one in silence](from-start-is-ignored-in-silence-by-old-stores.md) | broken promise | 3 | fixed |
@@ -556,6 +633,7 @@ Of 764 bugs, 730 are fixed and 34 are open.
 | [`blockwork slurm` gives a machine's death as the reason why a job failed](slurm-tells-a-death-in-place-of-the-failure.md) | broken promise | 3 | fixed |
 | [A Python job that is not re-readable cannot be resumed once its input has been restored from a backup](some-restored-input-still-strands-a-job.md) | lost data | 3 | fixed |
 | [A machine that stalls in the code after the last job runs it beside its successor](stalled-leader-runs-the-scripts-end-too.md) | broken promise | 3 | fixed |
+| [Status calls a pool's finished job unfinished](status-calls-a-pools-job-unfinished.md) | broken promise | 3 | fixed |
 | [`status` of an earlier version's job showed no commit, or a damaged record](status-of-an-earlier-builds-job-shows-no-commit.md) | broken promise | 3 | fixed |
 | [Status says "done" for a script that was stopped between two jobs](status-says-done-for-a-script-stopped-between-jobs.md) | broken promise | 3 | fixed |
 | [The hooks of `getenv` and `execve` could crash a program, or change what it read](the-hooks-of-getenv-and-execve-change-a-program.md) | wrong answer | 3 | fixed |
@@ -603,8 +681,7 @@ Of 764 bugs, 730 are fixed and 34 are open.
 
 | bug | kind | rank | state |
 | --- | --- | --- | --- |
-| [A job alternates between a machine that hangs and one that is full](a-job-alternates-between-a-hanging-machine-and-a-full-one.md) | failed check | 3 | open |
-| [A pause for lack of room is interrupted every two seconds](a-pause-for-room-is-interrupted-every-two-seconds.md) | failed check | 3 | open |
+| [A call that is sent while all of a pool's machines are stalled fails](a-call-that-is-sent-during-a-stall-of-the-pool-fails.md) | broken promise | 3 | open |
 | [A standby that is paused for a moment loses the coordinator's role to the next in line](a-paused-standby-loses-the-role-to-the-next-in-line.md) | broken promise | 3 | open |
 | [A replica that fetches one piece at a time is not repaired within the checker's limit](a-repair-of-one-piece-at-a-time-is-slow.md) | failed check | 3 | open |
 | [If all machines get notice and a window outlasts the grace, none is told that it may stop](a-window-that-outlasts-the-grace-gets-no-verdict.md) | failed check | 3 | open |
@@ -615,9 +692,12 @@ Of 764 bugs, 730 are fixed and 34 are open.
 | [One disk that hung stopped every commit](one-hung-disk-stops-every-commit.md) | hang | 1 | fixed |
 | [A first machine that could not be dialled kept all others out](unreachable-first-machine-keeps-all-others-out.md) | broken promise | 1 | fixed |
 | [A callback's child swallowed a SIGTERM that came just after the fork](a-child-swallows-an-early-sigterm.md) | hang | 2 | fixed |
+| [New machines never wrote an output that had once had no room](a-full-folder-fails-every-later-fleet.md) | broken promise | 2 | fixed |
+| [A pool's job waits for ever for a machine that had died before it](a-pool-waits-for-a-machine-that-died-before-the-job.md) | hang | 2 | fixed |
 | [One death hung the job if a loop's condition, which read a clock, ended the loop sooner in the replay](a-replay-that-ends-a-loop-sooner-hangs.md) | hang | 2 | fixed |
 | [A step that crashed everywhere was tried on every machine in turn](a-step-that-crashes-is-tried-on-every-machine.md) | hang | 2 | fixed |
 | [A step that threw everywhere was computed again for each machine](a-step-that-throws-is-run-again-for-each-machine.md) | hang | 2 | fixed |
+| [An outage of the input failed every later start of the same command](an-outage-fails-every-later-fleet.md) | broken promise | 2 | fixed |
 | [Processes that a callback started outlived the job, and a pool could hang it](children-of-callbacks-outlive-the-job.md) | hang | 2 | fixed |
 | [A coordinator that was heard, but heard nobody, kept the job paused](coordinator-that-hears-nobody-keeps-the-job-paused.md) | hang | 2 | fixed |
 | [Exceptions on one machine after another failed a sound job](exceptions-one-after-another-fail-a-sound-job.md) | broken promise | 2 | fixed |
@@ -642,8 +722,10 @@ Of 764 bugs, 730 are fixed and 34 are open.
 | [A probe that is collected as garbage makes a sound disk look failed](a-collected-probe-makes-a-sound-disk-look-failed.md) | broken promise | 3 | fixed |
 | [A holder that failed at once, and was started again and again, kept the sound one from publishing](a-holder-that-keeps-failing-starves-the-sound-one.md) | hang | 3 | fixed |
 | [A holder with an empty disk drew the role to its side, again and again](a-holder-with-an-empty-disk-draws-the-role-to-its-side.md) | hang | 3 | fixed |
+| [A job alternates between a machine that hangs and one that is full](a-job-alternates-between-a-hanging-machine-and-a-full-one.md) | failed check | 3 | fixed |
 | [A start that is killed while it clears away a failed one leaves an `etcd` that is in the way](a-kill-while-a-failed-start-is-cleared-leaves-etcd.md) | broken promise | 3 | fixed |
 | [A launcher ignored signals while it handed a large report to trials that were busy](a-large-question-to-busy-trials-holds-up-a-stop.md) | hang | 3 | fixed |
+| [A launcher said that a job went on from a commit, although it had gone back to its input](a-launcher-hides-that-the-job-went-back.md) | lesser fault | 3 | fixed |
 | [A leaving machine's window cost a recovery, though others were computing it](a-leavers-window-costs-a-recovery-though-others-compute-it.md) | broken promise | 3 | fixed |
 | [A ledger that answered every request, but after more than a second, stopped the job](a-ledger-slower-than-a-second-stops-the-job.md) | hang | 3 | fixed |
 | [A job with very many records in a bucket could not be resumed on local machines](a-long-ledger-in-a-bucket-cannot-be-resumed.md) | broken promise | 3 | fixed |
@@ -653,6 +735,7 @@ Of 764 bugs, 730 are fixed and 34 are open.
 | [A member that only answers probes is awaited for ever](a-member-that-only-answers-probes-is-awaited-for-ever.md) | hang | 3 | fixed |
 | [A new epoch made a coordinator look as if it had stopped](a-new-epoch-makes-the-coordinator-look-stopped.md) | broken promise | 3 | fixed |
 | [A partition that returned before the next commit paused the job for ever](a-partition-that-returns-pauses-the-job-for-ever.md) | hang | 3 | fixed |
+| [A pause for lack of room is interrupted every two seconds](a-pause-for-room-is-interrupted-every-two-seconds.md) | failed check | 3 | fixed |
 | [Three pauses of the whole allocation failed a script, as "killed on 3 machines in turn"](a-pause-of-all-machines-is-taken-for-the-leaders-death.md) | broken promise | 3 | fixed |
 | [A program waits for ever if a result's holders are lost after it is published, and before they save a draft](a-published-result-without-a-draft-stops-a-program-for-ever.md) | hang | 3 | fixed |
 | [The result's second holder asks only the maker for a piece that the maker has lost](a-second-holder-asks-only-the-maker-for-a-lost-piece.md) | broken promise | 3 | fixed |
@@ -699,14 +782,19 @@ Of 764 bugs, 730 are fixed and 34 are open.
 | bug | kind | rank | state |
 | --- | --- | --- | --- |
 | [A `bw.Job` that its own callbacks name is never freed](a-job-that-its-callbacks-name-is-never-freed.md) | lesser fault | 3 | open |
-| [A NaN that a function of `apply` puts into a bin is skipped](a-nan-that-a-function-puts-into-a-bin-is-skipped.md) | wrong answer | 3 | open |
-| [A second append of times with a time zone fails](a-second-append-of-times-with-a-zone-fails.md) | lesser fault | 3 | open |
 | [A sliding job can fail for a variable that its callbacks name but never read](a-sliding-job-is-refused-for-a-variable-that-it-does-not-read.md) | lesser fault | 3 | open |
-| [`groupby_bins` fails on a block of `apply` that is all land](groupby-bins-fails-on-a-block-of-land.md) | broken promise | 3 | open |
-| [The polarity of an eddy that is symmetric about the equator depends on the blocks](polarity-on-the-equator-depends-on-the-blocks.md) | broken promise | 3 | open |
+| [`groupby_bins` fails on a block of `apply` whose values all lie beyond the bins](groupby-bins-fails-on-a-block-beyond-the-bins.md) | broken promise | 3 | open |
+| [`combine=operator.add` kept only the years that all blocks had](a-combining-function-drops-labels.md) | wrong answer | 1 | fixed |
+| [A step of Dask that was named `transpose` was left out](a-dask-step-named-transpose-is-skipped.md) | wrong answer | 1 | fixed |
 | [A death changes the last digits of sums over an array whose axes were moved](a-death-changes-the-bits-of-a-transposed-state.md) | wrong answer | 1 | fixed |
 | [A generator in `self.rng` gives every worker the same numbers](a-generator-in-an-object-repeats-on-every-worker.md) | wrong answer | 1 | fixed |
+| [A halo of `apply` reached across a hole](a-halo-of-apply-reaches-across-a-hole.md) | wrong answer | 1 | fixed |
 | [A job pairs the north of one field with the south of another](a-job-reads-a-reversed-field-upside-down.md) | wrong answer | 1 | fixed |
+| [A pool gives several jobs the same random numbers](a-pool-repeats-random-numbers.md) | wrong answer | 1 | fixed |
+| [A result keeps the valid range of its input](a-result-keeps-the-valid-range-of-its-input.md) | wrong answer | 1 | fixed |
+| [A task that two variables share ran once for each](a-shared-task-runs-for-each-variable.md) | wrong answer | 1 | fixed |
+| [`apply` ignored `periodic` on a dimension without a depth](apply-ignores-periodic-without-a-depth.md) | wrong answer | 1 | fixed |
+| [`apply` inherits the fill value of its input](apply-inherits-the-fill-value-of-its-input.md) | wrong answer | 1 | fixed |
 | [Blocks add to one object of the script, so the answer depends on the workers](blocks-share-an-object-of-the-script.md) | wrong answer | 1 | fixed |
 | [A C++ state loses fields in a recovery](cpp-state-is-saved-in-part.md) | wrong answer | 1 | fixed |
 | [Two DataFrames in one state overwrite each other](dataframes-in-a-state-overwrite-each-other.md) | wrong answer | 1 | fixed |
@@ -716,11 +804,13 @@ Of 764 bugs, 730 are fixed and 34 are open.
 | [With too little `depth`, `map_overlap` was wrong at the seam of a periodic dimension that was not divided](map-overlap-is-wrong-at-the-seam-of-a-whole-dimension.md) | wrong answer | 1 | fixed |
 | [A masked array of 64-bit integers is rounded, even if nothing is masked](masked-integers-are-rounded.md) | wrong answer | 1 | fixed |
 | [`bw.reduce` of a netCDF4 variable counts its fill values](netcdf4-variable-loses-its-land.md) | wrong answer | 1 | fixed |
+| [A task that changed its chunk changed another variable](one-variable-overwrites-another.md) | wrong answer | 1 | fixed |
 | [`periodic="lon"` wraps every axis](periodic-lon-wraps-every-axis.md) | wrong answer | 1 | fixed |
 | [In a loop, `job.quantile` gives the quantile of iteration 0 every time](quantile-step-sees-the-wrong-iteration.md) | wrong answer | 1 | fixed |
 | [A function that gives cells to `write_field` draws the same numbers on every worker](workers-draw-the-same-random-numbers.md) | wrong answer | 1 | fixed |
 | [A Dataset in cm/s that was loaded or chunked had another catalog than its files](a-copy-converts-centimetres-unlike-its-files.md) | wrong answer | 2 | fixed |
 | [A long lazy formula takes several times `--memory`](a-long-formula-outgrows-the-memory.md) | crash | 2 | fixed |
+| [A file that the script had just written was refused as replaced](a-new-file-is-refused-as-replaced.md) | broken promise | 2 | fixed |
 | [After a reduction by Dask, masked land counted as 0 or as its fill value](a-reduction-by-dask-loses-the-mask.md) | wrong answer | 2 | fixed |
 | [A job over a filter that was applied many times never starts](a-repeated-lazy-filter-never-starts.md) | hang | 2 | fixed |
 | [A lazy float32 field was refused after `interp` and then `shift`, `pad` or `concat`](a-shifted-interpolation-is-refused.md) | broken promise | 2 | fixed |
@@ -728,6 +818,11 @@ Of 764 bugs, 730 are fixed and 34 are open.
 | [`advect` checked the units of only u and x](advect-checks-only-u-and-x.md) | wrong answer | 2 | fixed |
 | [On a plane, `advect` ignored the unit of time of a velocity](advect-takes-metres-a-day-for-metres-a-second.md) | wrong answer | 2 | fixed |
 | [Particles hardly move along a dimension named "longshore"](advect-takes-metres-for-degrees.md) | wrong answer | 2 | fixed |
+| [An append of a Dataset with time bounds fails](an-append-of-a-dataset-with-time-bounds-fails.md) | crash | 2 | fixed |
+| [An append refuses what the first call took](an-append-refuses-what-the-first-call-took.md) | broken promise | 2 | fixed |
+| [`apply` gave wrong derivatives at the seam](apply-gives-wrong-derivatives-at-the-seam.md) | wrong answer | 2 | fixed |
+| [`apply` refused a periodic derivative on longitudes in float32](apply-refuses-periodic-float32-longitudes.md) | broken promise | 2 | fixed |
+| [`apply` summed durations to NaT](apply-sums-durations-to-nat.md) | wrong answer | 2 | fixed |
 | [A lazy field from `apply_ufunc` is loaded whole into the script](apply-ufunc-is-computed-whole-in-the-script.md) | crash | 2 | fixed |
 | [Some workers transpose the grid](blocks-learn-different-axes.md) | wrong answer | 2 | fixed |
 | [Blocks shared a record, or a strided view, of the script's array](blocks-share-a-record-of-the-script.md) | wrong answer | 2 | fixed |
@@ -737,18 +832,21 @@ Of 764 bugs, 730 are fixed and 34 are open.
 | [`map_overlap` took seams in float64 density for rounding](depth-check-is-blind-on-density.md) | wrong answer | 2 | fixed |
 | [`map_overlap` took the rounding of a function's own weights for too little depth](depth-check-refuses-the-rounding-of-weights.md) | broken promise | 2 | fixed |
 | [One C++ job's result answers for another job's gather](gather-of-another-job-is-answered.md) | wrong answer | 2 | fixed |
+| [`gather` renumbered the keys of groups that count from 0](gather-renumbers-keys-that-count-from-0.md) | wrong answer | 2 | fixed |
 | [The generators of an ensemble gave each worker the same numbers, if they were as many as the blocks](generators-of-members-repeat.md) | wrong answer | 2 | fixed |
 | [A float32 field with an `interp` anywhere in its graph was compared as float64](interp-in-the-graph-moves-a-threshold.md) | wrong answer | 2 | fixed |
 | [Any call refused a lazy float32 field after `interp`](interp-of-float32-is-refused.md) | broken promise | 2 | fixed |
 | [`job.label` selects other cells than NumPy does](label-step-rounds-its-bound.md) | wrong answer | 2 | fixed |
 | [Labelling rounds integers beyond 2^53](large-integers-are-rounded.md) | wrong answer | 2 | fixed |
 | [A lazy field's cells were cast to the type that it only declared](lazy-cells-are-cast-to-the-declared-type.md) | wrong answer | 2 | fixed |
+| [`map_overlap` drops the time zone](map-overlap-drops-the-time-zone.md) | broken promise | 2 | fixed |
 | [`map_overlap` passed an interpolation across a gap that was longer than a block](map-overlap-leaves-a-long-gap-unfilled.md) | wrong answer | 2 | fixed |
 | [`map_overlap` passes a function that reaches far beyond a block in only a few places](map-overlap-misses-a-long-reach-in-few-places.md) | wrong answer | 2 | fixed |
 | [`map_overlap` passes a function that looks too far only in some blocks](map-overlap-misses-too-little-depth.md) | wrong answer | 2 | fixed |
 | [Numbers whose units are "days since" come back as dates](numbers-come-back-from-an-output-as-dates.md) | wrong answer | 2 | fixed |
 | [A packed variable of netCDF4 was rounded to float32 in a step](packed-netcdf4-variable-is-rounded.md) | wrong answer | 2 | fixed |
 | [The quantiles 0 and 1 are NaN where the extreme is infinite](quantile-0-and-1-are-nan-beside-infinity.md) | wrong answer | 2 | fixed |
+| [`reduce` of a Dataset by its own variable failed after the job](reduce-by-a-datasets-own-variable-fails.md) | crash | 2 | fixed |
 | [`bw.reduce` keeps cells that xarray drops](reduce-keeps-cells-that-are-in-no-group.md) | wrong answer | 2 | fixed |
 | [`reduce` matched groups to a variable of `bw.open` by position](reduce-of-an-opened-variable-takes-by-upside-down.md) | wrong answer | 2 | fixed |
 | [A reversed `measure` or `by` passed if a callback read the field](reversed-measure-or-groups-pass-in-own-plan.md) | wrong answer | 2 | fixed |
@@ -760,7 +858,10 @@ Of 764 bugs, 730 are fixed and 34 are open.
 | [A variable of netCDF4 or Zarr was matched to a field whose dates ran the other way](a-bare-variable-is-matched-against-the-order-of-dates.md) | wrong answer | 3 | fixed |
 | [In C++, the library read freed memory if a callback returned a `const Array`](a-const-array-from-a-callback-dangles.md) | wrong answer | 3 | fixed |
 | [Fields were matched upside down if their 1-D latitude was no index](a-latitude-that-is-no-index-is-matched-upside-down.md) | wrong answer | 3 | fixed |
+| [A merge of arrays in days cut off hours](a-merge-of-arrays-truncates-durations.md) | wrong answer | 3 | fixed |
+| [A NaN that a function of `apply` put into a bin was skipped](a-nan-that-a-function-puts-into-a-bin-is-skipped.md) | wrong answer | 3 | fixed |
 | [With a .nc or .zarr output, the date that `bw.census` returned was a second early, or missing](a-returned-date-is-a-second-early.md) | wrong answer | 3 | fixed |
+| [A second append of times with a time zone fails](a-second-append-of-times-with-a-zone-fails.md) | lesser fault | 3 | fixed |
 | [A shared object stayed in a state if it had the address of an earlier one](a-shared-object-is-excused-by-its-address.md) | wrong answer | 3 | fixed |
 | [A sorted tile got its answer upside down, and one with ghosts was still written so](a-sorted-tile-gets-its-answer-upside-down.md) | wrong answer | 3 | fixed |
 | [A tile sorted by dates in a model's calendar was misplaced on a grid from `bw.open`](a-sorted-tile-in-a-models-calendar-is-misplaced.md) | wrong answer | 3 | fixed |
@@ -775,6 +876,7 @@ Of 764 bugs, 730 are fixed and 34 are open.
 | [`advect` swapped the axes of a flow that was stored as `(xC, yC)`](advect-swaps-axes-named-xc-and-yc.md) | wrong answer | 3 | fixed |
 | [`advect` swapped the axes of a section that was stored as `(zC, yC)`](advect-swaps-the-axes-of-a-vertical-section.md) | wrong answer | 3 | fixed |
 | [`advect` took radians for degrees](advect-takes-radians-for-degrees.md) | wrong answer | 3 | fixed |
+| [An append fails on flags of one character](an-append-fails-on-flags-of-one-character.md) | crash | 3 | fixed |
 | [The library's calls matched variables of netCDF4, and arrays of NumPy, by their leading axes](bare-arrays-are-matched-by-their-leading-axes.md) | wrong answer | 3 | fixed |
 | [A variable of netCDF4 or Zarr was matched to a field whose axis ran the other way](bare-variables-are-matched-upside-down.md) | wrong answer | 3 | fixed |
 | [With windows, the last digits of `job.reduce` depended on the workers although `blocks` was given](bits-depend-on-workers-despite-fixed-blocks.md) | broken promise | 3 | fixed |
@@ -782,6 +884,7 @@ Of 764 bugs, 730 are fixed and 34 are open.
 | [Blocks shared the script's array if they took it by `np.from_dlpack`](blocks-share-an-array-from-dlpack.md) | wrong answer | 3 | fixed |
 | [`--check` failed on a merge that follows a `merge_along` to the first block](check-fails-a-merge-after-a-merge-along.md) | broken promise | 3 | fixed |
 | [`--check` fails the library's own standard deviation](check-fails-the-librarys-own-deviation.md) | broken promise | 3 | fixed |
+| [`chunks` fails if a coordinate has other chunks than its field](chunks-fails-if-a-coordinate-has-other-chunks.md) | crash | 3 | fixed |
 | [The copies for the tasks of Dask took much memory](copies-for-tasks-of-dask-take-much-memory.md) | broken promise | 3 | fixed |
 | [`reduce` counts 0 in a group without cells, where xarray gives NaN](count-of-a-group-without-cells-differs-from-xarrays.md) | broken promise | 3 | fixed |
 | [In C++, the library matched two fields although one was reversed or transposed](cpp-fields-are-matched-upside-down.md) | wrong answer | 3 | fixed |
@@ -794,13 +897,19 @@ Of 764 bugs, 730 are fixed and 34 are open.
 | [A lone extreme of float16 could not be written to NetCDF](float16-extreme-cannot-be-written-to-netcdf.md) | crash | 3 | fixed |
 | [A gather that reads the plan's last merge fails the job at its end](gather-cannot-read-the-last-merge.md) | broken promise | 3 | fixed |
 | [A generator in a column of pandas gave every worker the same numbers](generators-in-a-table-repeat.md) | wrong answer | 3 | fixed |
+| [`groupby_bins` failed on a block of `apply` that is all land](groupby-bins-fails-on-a-block-of-land.md) | broken promise | 3 | fixed |
 | [Two fields whose latitudes were a level of a stacked index raised a TypeError](latitudes-of-a-stacked-index-raise-a-type-error.md) | crash | 3 | fixed |
 | [Latitudes that are no index were read whole, however long](long-latitudes-are-read-whole-to-compare-them.md) | broken promise | 3 | fixed |
 | [Long latitudes in another order were matched by position](long-latitudes-in-another-order-are-matched-by-position.md) | wrong answer | 3 | fixed |
 | [Fields of a curvilinear grid were paired although their longitudes and latitudes differed](maps-of-coordinates-are-not-compared.md) | broken promise | 3 | fixed |
 | [Fields of one grid were refused if a map had a fill value for tiles of land](maps-with-a-fill-value-are-refused.md) | broken promise | 3 | fixed |
+| [`measure` refuses a field whose latitudes fall](measure-refuses-falling-latitudes.md) | broken promise | 3 | fixed |
+| [The polarity of an eddy that is symmetric about the equator depends on the blocks](polarity-on-the-equator-depends-on-the-blocks.md) | broken promise | 3 | fixed |
 | [Random numbers in the `combine` or `finish` of a merge of arrays differed from run to run](random-numbers-in-a-merge-of-arrays-differ-between-runs.md) | broken promise | 3 | fixed |
 | [Random numbers in a merge's `combine` differed from run to run](random-numbers-in-combine-differ-between-runs.md) | broken promise | 3 | fixed |
+| [`reduce` left out the variable that it put into bins](reduce-drops-the-variable-that-it-bins-by.md) | wrong answer | 3 | fixed |
+| [`reduce` refused seasons that share a month](reduce-refuses-seasons-that-overlap.md) | broken promise | 3 | fixed |
+| [`reduce` repeated an unreduced variable along the quantiles](reduce-repeats-a-variable-along-the-quantiles.md) | lesser fault | 3 | fixed |
 | [`reduce` took a map of groups upside down on a curvilinear grid](reduce-takes-curvilinear-groups-upside-down.md) | wrong answer | 3 | fixed |
 | [`ndarray.resize` on an array of the state fails after a commit or a death](resize-in-place-fails-by-the-timing-of-commits.md) | broken promise | 3 | fixed |
 | [The search of a state did not end on tuples that hold one another](search-of-a-state-never-ends-on-nested-tuples.md) | hang | 3 | fixed |
@@ -814,4 +923,5 @@ Of 764 bugs, 730 are fixed and 34 are open.
 | bug | kind | rank | state |
 | --- | --- | --- | --- |
 | [The report showed a hung machine as busy](report-shows-a-hung-machine-as-busy.md) | broken promise | 1 | fixed |
+| [A sliding job took 800 MB under `--memory 300M`](a-sliding-job-ignores-its-memory-limit.md) | broken promise | 2 | fixed |
 | [`make test` starves its own timed tests on a crowded host](compilers-starve-the-timed-tests.md) | broken promise | 3 | fixed |

@@ -1,0 +1,48 @@
+# What the fixes since 66255f74 cost
+
+9 January 2027.
+
+## Time
+
+TIMES
+
+One catalog differs on purpose. In `rows`, 55 of 11.9 million eddies have another `polarity`, since [that of an eddy on the equator](bugs/polarity-on-the-equator-depends-on-the-blocks.md) no longer depends on rounding.
+All 55 lie within 1.2e-13 degrees of it, and every other column is equal. So each build's catalogs were compared only with its own first.
+
+## Other costs
+
+### Publishing and appending
+
+Not measured. Two durable ledger writes for a job with outputs; a few more listings of an output's folder; the writer reads staged Parquet files once (their makers no longer do); three requests for each new chunk of an append to Zarr on a server without conditions on copies.
+
+### Written fields
+
+One comparison for each integer cell that goes to NetCDF without a `_FillValue`, and two for stored numbers with a range. On a loaded machine, in two runs each, appending 80 MB to 80 MB took 0.9 to 1.1 s, against 0.7 to 0.9 s; packed, 1.3 to 1.6 s against 1.1 to 1.5 s. Repeating an unpacked append took 1.0 to 1.3 s, against 0.5 s.
+
+### The census and its input
+
+- A rotated pole now runs as a curvilinear grid (49 bytes of geometry for each cell of a level).
+- The check of a valid range: no difference beyond the noise of a loaded host (user time, 7 alternating runs; table in the journal page).
+
+### The library's calls
+
+The script follows each task of a rechunking: [0.9 s for 80,000](translating-dask.md#the-cost). A function as `combine` is called up to three times for results with different labels.
+
+### Pools, scripts and resuming
+
+- Each `blockwork node` or `resume` that draws a ticket reads one more register. `job.json` has layout 2; the record and the status have new fields.
+- After `blockwork restart` on late machines, usually only one computes.
+- A tiny Python job took its client 50 ms of processor time in place of 45, and 42 in place of 26 on a pool (medians of 15, once, on a loaded host, with xarray, Dask, SciPy, Numba and Matplotlib imported).
+- A pool starts its interpreters again when a client has another `PYTHONHASHSEED`.
+
+### Faults and saved work
+
+- A lone survivor of a job whose input is not re-readable waits for a second machine.
+- A job on separate machines with a `finish` of its own makes one more durable write and a few more reads of the ledger. The census does not.
+- While a commit is set aside, a machine may take up to three quarters of its grace to leave.
+- None of these was timed.
+
+### Signals and memory
+
+- With under 2 GB for each worker, a sliding job runs less far ahead of a slow window. With under 4 GB for a machine it keeps fewer seams, so a death may cause a rollback to the last commit.
+- A launcher that is cut off at the end of the grace does not run a script's `except` or `finally`.
