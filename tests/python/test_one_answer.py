@@ -353,3 +353,8 @@ def test_nodes_may_be_started_from_different_folders(jobs):
                               jobs.folder / "ledger", "--", sys.executable, jobs.folder / "script.py"),
                         jobs.folder / name) for name, start in [("a", "."), ("b", "..")]]
     assert [node.wait() for node in nodes] == [0, 0], [node.stderr for node in nodes]
+
+
+@pytest.mark.known_issue("a-pool-copies-a-value-that-is-compared-by-identity")
+def test_nan_is_found_in_a_list_on_a_pool(tmp_path, start_client):
+    check_setting(tmp_path, start_client, "missing = [np.nan]\nvalue = lambda: int(np.nan in missing)", {}, "pool")
