@@ -27,6 +27,10 @@ std::atomic<bool> is_interrupted = false;
 std::atomic<SteadyClock::time_point> first_signal_at;
 std::atomic<std::chrono::nanoseconds> grace_of_notice;
 
+std::atomic<bool> has_launch = false;  // whether a LastWords lives; the handler may outlive it
+
+bool has_last_words() { return has_launch || StopSignals::count() > 0; }
+
 std::chrono::nanoseconds grace_left() {
   if (is_interrupted) return {};
   return first_signal_at.load() + grace_of_notice.load() - SteadyClock::now();
@@ -79,7 +83,7 @@ struct Handler {
 
   void release() {
     if (--users > 0) return;
-    if (handle == count_signal && StopSignals::count() > 0 && would_kill(before)) {
+    if (handle == count_signal && has_last_words() && would_kill(before)) {
       before.sa_handler = say_last_words;
       before.sa_flags = SA_RESTART;
     }
@@ -125,8 +129,7 @@ struct FixedFarewell {
 std::array<FixedFarewell, 2> farewells;  // one is in force while the other is written
 std::atomic<std::size_t> farewell_in_force = 0;
 LaunchProcesses last_launch;
-std::atomic<pid_t> speaker = 0;        // a forked child is not
-std::atomic<bool> has_launch = false;  // whether a LastWords lives; the handler may outlive it
+std::atomic<pid_t> speaker = 0;  // a forked child is not
 
 // However short the grace, a process gets this long to end in the ordinary way.
 constexpr std::chrono::nanoseconds min_time_to_exit = std::chrono::seconds(1);
@@ -134,6 +137,7 @@ std::atomic<std::chrono::nanoseconds> time_to_exit;
 std::optional<timer_t> countdown;  // to end_process()
 std::atomic<bool> is_counting_down = false;
 std::atomic<bool> had_fatal_signal = false;
+std::atomic<bool> ends_if_ignored = false;
 
 void set_farewell(const Farewell& farewell) {
   FixedFarewell& next = farewells.at(1 - farewell_in_force);
@@ -172,7 +176,9 @@ void stop_countdown() {
 
 void start_countdown_if_fatal(int signal) {
   for (const Handler* handler : {&on_interrupt, &on_terminate, &on_notice}) {
-    if (handler->signal == signal && would_kill(handler->before)) had_fatal_signal = true;
+    const bool is_fatal =
+        would_kill(handler->before) || (ends_if_ignored && handler->before.sa_handler == SIG_IGN);
+    if (handler->signal == signal && is_fatal) had_fatal_signal = true;
   }
   if (had_fatal_signal && has_launch) start_countdown();
 }
@@ -196,7 +202,7 @@ void become_speaker() {
 
 void say_last_words(int signal) {
   // A job on another thread may have put this handler back after its launch had ended.
-  if (getpid() != speaker || (!has_launch && StopSignals::count() == 0)) {
+  if (getpid() != speaker || !has_last_words()) {
     std::signal(signal, SIG_DFL);
     raise(signal);
     return;
@@ -232,6 +238,7 @@ LastWords::LastWords(const Farewell& farewell, const LaunchProcesses& launch, Gr
   last_launch = launch;
   grace_of_notice = grace.to_work;
   time_to_exit = grace.to_exit;
+  ends_if_ignored = grace.holds_if_ignored;
   has_launch = true;
   replace_handler(SIG_DFL, say_last_words);
   if (had_fatal_signal) start_countdown();
@@ -266,6 +273,16 @@ StopSignals::~StopSignals() {
   on_terminate.release();
   on_notice.release();
   if (count() == 0) on_broken_pipe.release();
+}
+
+CountedInterrupts::CountedInterrupts() {
+  const std::lock_guard lock(handlers_mutex);
+  on_interrupt.use();
+}
+
+CountedInterrupts::~CountedInterrupts() {
+  const std::lock_guard lock(handlers_mutex);
+  on_interrupt.release();
 }
 
 QuietStopSignal::QuietStopSignal() {

@@ -43,6 +43,15 @@ class StopSignals {
   Sigint sigint_;
 };
 
+// Counts only SIGINT as StopSignals does, so processes may be forked while it lives. Python's own
+// handler would raise its exception in a hook of the fork, where exceptions are ignored.
+class CountedInterrupts {
+ public:
+  CountedInterrupts();
+  CountedInterrupts(const CountedInterrupts&) = delete;
+  ~CountedInterrupts();
+};
+
 // SIGTERM ends the programs that callbacks have started, and their workers' blocks with them. So
 // Slurm's command, which can signal only all of a step's processes, first sends SIGURG, which they
 // ignore. While this lives, that counts as a request to stop.
@@ -69,6 +78,9 @@ struct Grace {
   std::chrono::nanoseconds to_work{};
   // After this long the process ends, whatever it is waiting for.
   std::chrono::nanoseconds to_exit{};
+  // Whether that also holds for a signal that would have been ignored. A shell's background job
+  // ignores SIGINT by no choice of its own. But so does a notebook's kernel, which must live on.
+  bool holds_if_ignored = false;
 };
 
 // For work that can be cut short anywhere, and that nothing else can interrupt. While it lives, a
