@@ -14,9 +14,11 @@ With only the limits mended, the first case took 150 MB, but quick windows of 6 
 A machine reports the most that a window has held, and the dealer cuts its segments to half of the room.
 
 The first budget forgot the results of running tasks, which reach the node even if it is full. The second case then took 295 to 318 MB, of which the node had 121 to 141.
+A smaller budget alone left it at 279 to 310 MB. So a window now counts against the limit from when it is begun, and a machine with very large seams may compute fewer windows at a time than it has workers.
 
 Holding the lowest segment back would not do: a finished window keeps its state until the segment is accepted, in case it must be finished again with another carry.
 
-**Test.** `test_sliding_memory.py`, which has a case for each cause.
+**Test.** `test_sliding_memory.py`, which has a case for each cause. With all fixes the second took 268 to 291 MB of 300, on a machine where other programs shared its libraries' pages.
+It had declared 12 MB for a block, although its join takes 18. It now declares 18, which needs nearly 300 MB to be admitted at all, and so runs under `--memory 330M`.
 
 **Cost.** With less than 2 GB for each worker, a machine runs less far ahead of a slow window. With less than 4 GB in all, it keeps fewer seams, so a death may cause a rollback where it did not. A heartbeat has one more number.

@@ -50,10 +50,10 @@ void fit_in_memory(Settings& settings, const detail::Plan& plan, const RunOption
   lower(settings.output_window_bytes, memory / 32, 2 << 20);
   lower(settings.lasting_object_bytes, memory / 128, 1 << 20);
   if (!plan.slide) return;
-  // The results of running tasks reach the node even if it is full.
-  const std::uint64_t arriving = std::min(spare, file.processes * plan.block_memory_bytes);
+  // A task's input and its results are copied on their way between the node and a worker.
+  const std::uint64_t in_transit = std::min(spare, file.processes * plan.block_memory_bytes);
   // Together these two fit in the fifth of the memory that the census leaves unplanned.
-  const std::uint64_t for_waiting = std::min(memory / 8, (spare - arriving) / 3);
+  const std::uint64_t for_waiting = std::clamp((spare - in_transit) / 3, memory / 32, memory / 8);
   lower(settings.max_waiting_bytes, for_waiting / count_lanes(plan, file.processes));
   lower(settings.log_budget_bytes, for_waiting / 2);
 }

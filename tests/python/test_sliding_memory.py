@@ -15,7 +15,7 @@ def load(block):
 
 job = bw.Job(cells={windows}, blocks={windows}, dims=["time"], windows=bw.Windows("time"))
 job.load(load, rereadable=True)
-job.block_memory(2 * {megabytes} << 20)
+job.block_memory(3 * {megabytes} << 20)  # a join has two seams and their difference
 with job.slide():
     job.each(lambda cells: cells * 2)
 job.join_windows(lambda cells: 0, lambda kept, seam, earlier: seam[0] - (earlier or seam)[0],
@@ -26,10 +26,11 @@ print(job.run().get(total))
 """
 
 
-@pytest.mark.parametrize("megabytes, windows, slow", [(1, 600, 20), (6, 200, 100)])
-def test_a_sliding_job_with_one_slow_window_stays_within_its_memory(jobs, script, megabytes, windows, slow):
+@pytest.mark.parametrize("megabytes, windows, slow, memory", [(1, 600, 20, 300), (6, 200, 100, 330)])
+def test_a_sliding_job_with_one_slow_window_stays_within_its_memory(jobs, script, megabytes, windows, slow, memory):
     path = script(JOB.format(megabytes=megabytes, windows=windows, slow=slow))
-    job = jobs.spawn([sys.executable, path, *"--processes 4 --memory 300M --dir job".split()], jobs.folder / "job")
+    job = jobs.spawn([sys.executable, path, *f"--processes 4 --memory {memory}M --dir job".split()],
+                     jobs.folder / "job")
     peak = Footprint(job.process).peak_mb()
     assert (job.wait(), job.stdout) == (0, f"{2 * (windows - 1)}\n"), job.stderr
-    assert peak <= 300
+    assert peak <= memory

@@ -203,7 +203,8 @@ void Keeper::start_computing() {
     while (attempt.count_queued() > 0) {
       const std::int64_t free = runner_.free_cores();
       if (free == 0 || runner_.count_computing() >= lanes) return;
-      if (!attempt.dealt().must_take && is_full()) return;
+      if (!attempt.dealt().must_take && is_full(runner_.count_computing() * runner_.window_bytes()))
+        return;
       const std::int64_t left = count_queued() + windows_to_come_;
       const auto share = static_cast<std::int64_t>(
           std::bit_ceil(static_cast<std::uint64_t>(divide_up(cores, left))));
@@ -270,8 +271,8 @@ std::int64_t Keeper::end_of_computed() const {
   return end;
 }
 
-bool Keeper::is_full() const {
-  std::uint64_t bytes = 0;
+bool Keeper::is_full(std::uint64_t bytes_to_come) const {
+  std::uint64_t bytes = bytes_to_come;
   for (const auto& [first, work] : open_) bytes += work.attempt.held_bytes();
   return bytes > context_.settings.max_waiting_bytes * count_lanes(context_.plan, runner_.cores());
 }

@@ -53,7 +53,7 @@ class Keeper {
   const SlideValue* find_own(const ValueName& name) const;
   const SlideValue* find(const ValueName& name) const;
   std::int64_t count_queued() const;
-  bool is_full() const;
+  bool is_full(std::uint64_t bytes_to_come = 0) const;
 
   NodeContext& context_;
   PieceList& pieces_;
