@@ -44,5 +44,7 @@ The script follows each task of a rechunking: [0.9 s for 80,000](translating-das
 
 ### Signals and memory
 
+- A sliding job whose seams are large beside `--memory` may compute fewer windows at a time than it has workers.
+- Census, synthetic 600x4x512x1024, four workers, default memory, three alternating runs on a shared machine: 1.25 to 1.39 s, against 1.29 to 1.39 s at 66255f74.
 - With under 2 GB for each worker, a sliding job runs less far ahead of a slow window. With under 4 GB for a machine it keeps fewer seams, so a death may cause a rollback to the last commit.
 - A launcher that is cut off at the end of the grace does not run a script's `except` or `finally`.

@@ -98,6 +98,10 @@ This page says what has become of each. Where it says that no fix is possible, t
 | **Signals and memory** | |
 | E19 | Open, with `test_sigterm_to_every_process_saves_a_job_whose_callbacks_run_programs`. No fix was built: it needs a copy of each state before every callback, and a commit of an earlier round. Only uncommitted work is lost. |
 | D12 | The buffers of a sliding job are fixed (`test_sliding_memory.py`). Messages, merged values, readers of remote input and one window's rows can still exceed `--memory`. |
+| E22, a pool ignores `--grace` | Fixed: `a-pool-ignores-the-grace.md`. |
+| E22, SIGTERM between jobs | Unchanged. The script's own code runs there; the machine ends at once, and the resume goes on. |
+| E22, notices over a second apart | Unchanged, and not tried. |
+| A Python node ran on after an early SIGINT | Reproduced at 3 of 60 moments, and fixed: `ctrl-c-is-lost-as-a-job-starts.md`. |
 | SIGUSR1 has no handler while the output is written | Fixed: `sigusr1-kills-a-job-that-is-publishing.md`. |
 
 ## Not tried yet

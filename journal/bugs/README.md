@@ -5,7 +5,7 @@ the attempts that failed, its test, what a reviewer tried against the fix, and t
 and by how likely a user is to meet it.
 The open ones are the [known issues](../../README.md#known-issues). `tools/bug_index.py` writes this page.
 
-Of 874 bugs, 856 are fixed and 18 are open.
+Of 878 bugs, 856 are fixed and 22 are open.
 
 ## A replica counts only on evidence, and a job is done only when its own output is published
 
@@ -266,6 +266,8 @@ Of 874 bugs, 856 are fixed and 18 are open.
 
 | bug | kind | rank | state |
 | --- | --- | --- | --- |
+| [On FUSE, a machine that joins a job on a new host replaces a later output](a-new-host-replaces-a-later-output-on-fuse.md) | lost data | 2 | open |
+| [An append takes a late snapshot for one without eddies](a-late-snapshot-passes-for-one-without-eddies.md) | wrong answer | 3 | open |
 | [Under `blockwork node`, an append with nothing new computes the last one again](a-node-repeats-the-last-append.md) | lesser fault | 3 | open |
 | [An append that woke late cut a later one back](a-late-append-cuts-a-later-one-back.md) | lost data | 1 | fixed |
 | [A pool that is started again replaces a later output](a-restarted-pool-replaces-a-later-output.md) | lost data | 1 | fixed |
@@ -367,8 +369,10 @@ Of 874 bugs, 856 are fixed and 18 are open.
 | bug | kind | rank | state |
 | --- | --- | --- | --- |
 | [Several machines refuse a job that began on one, if its input is on a local disk](a-fleet-refuses-a-job-that-began-on-one-machine.md) | broken promise | 3 | open |
+| [A pool copies a value that a callback compares by its identity](a-pool-copies-a-value-that-is-compared-by-identity.md) | wrong answer | 3 | open |
 | [A set of strings that a callback makes itself has another order on a pool, and in a resume](a-set-that-a-callback-makes-has-another-order.md) | unnoticed change | 3 | open |
 | [An undeclared file that is edited during a launch is not noticed](an-undeclared-file-that-is-edited-during-a-launch-is-not-noticed.md) | unnoticed change | 3 | open |
+| [A resume confuses two jobs with one fingerprint if the program skips the first](jobs-with-one-fingerprint-are-confused-if-one-is-skipped.md) | wrong answer | 3 | open |
 | [Only one machine knew which file a finished job had read, and another gave the old result](a-finished-jobs-notes-were-known-to-one-machine.md) | wrong answer | 1 | fixed |
 | [A resume gives a job the result of one that the script has skipped](a-job-gets-the-result-of-a-skipped-one.md) | wrong answer | 1 | fixed |
 | [A machine whose ledger is mounted late passes for one of the first launch](a-late-mount-gives-the-ticket-of-the-first-launch.md) | wrong answer | 1 | fixed |

@@ -70,3 +70,4 @@ These are the authors' own accounts.
 
 - `test_a_second_sigterm_does_not_kill_a_census_...` moved to `test_grace.py` unchanged, and lost its mark.
 - `test_sigterm_while_a_job_is_published_names_the_command_that_resumes` runs with SIGUSR1 as well.
+- The 6 MB case of the new `test_sliding_memory.py` failed on main with 318 MB. I fixed the system first (268 to 291 MB in 28 runs, under the old limit of 300). Then I changed the case: it declared 12 MB a block where its join takes 18, and an idle machine would add up to 35 MB of library pages that are shared here. It now declares 18 MB, runs under `--memory 330M` and asserts that limit. The 1 MB case declares 3 MB in place of 2, under 300M as before.
