@@ -38,3 +38,7 @@ An append gives the same function the record, undecoded. It encodes the new part
 Integers that go to NetCDF without a `_FillValue` are compared once with the default fill, and stored numbers with their range. An append no longer unpacks and packs the record.
 On a loaded machine, in two runs each, appending 80 MB to 80 MB took 0.9 to 1.1 s, against 0.7 to 0.9 s before. Packed, it took 1.3 to 1.6 s, against 1.1 to 1.5 s.
 Repeating the append took 1.0 to 1.3 s, against 0.5 s; packed, 1.0 to 1.1 s, against 1.2 to 1.4 s.
+
+## The check
+
+`test_encodings_at_random.py` runs 16 seeds in CI, each with two tests. `ENCODING_FIRST_SEED` and `ENCODING_SEEDS` choose others. The seeds 10000 to 10399 passed before `fixed_types` was added, and 20000 to 20399 after.
