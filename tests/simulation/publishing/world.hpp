@@ -22,7 +22,7 @@ struct Store {
   std::uint64_t stamp = 0;
   bool is_sealed = false;
   bool is_annotated = false;  // by the program, once it was published
-  std::string edition{};  // once it is sealed
+  std::string edition{};      // once it is sealed
 };
 
 struct Area {

@@ -1,5 +1,5 @@
-// Several jobs publish to one path, by the real Publisher and EditionLog. Their launchers take steps
-// in a random order, die, and are started again, also long after their jobs have ended.
+// Several jobs publish to one path, by the real Publisher and EditionLog. Their launchers take
+// steps in a random order, die, and are started again, also long after their jobs have ended.
 //
 // The invariant: a publication replaces only what its job found as it began, or has made itself.
 
