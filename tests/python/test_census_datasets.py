@@ -174,6 +174,16 @@ def test_a_level_or_a_snapshot_that_is_picked_keeps_the_meaning_of_the_other_axi
     open_sea().to_netcdf(tmp_path / "sea.nc")
     with xr.open_dataset(tmp_path / "sea.nc") as sea:
         sea = sea * factor if factor else sea
+        picked, kept = (bw.census(sea.isel({axis: key}), processes=1) for key in (0, [0]))
+    assert picked[["snapshot", "cells"]].equals(kept[["snapshot", "cells"]]) and len(kept) > 0
+
+
+@pytest.mark.parametrize("axis", ["Z", "record"])
+def test_also_if_the_fields_have_been_renamed(tmp_path, axis):
+    open_sea().drop_vars("T").rename(T="record", u="uo", v="vo").to_netcdf(
+        tmp_path / "sea.nc", unlimited_dims=["record"])
+    with xr.open_dataset(tmp_path / "sea.nc") as sea:
+        sea = (sea * 2).rename(uo="u", vo="v")
         picked, kept = (bw.census(sea.isel({axis: key}), processes=1, leading="time") for key in (0, [0]))
     assert picked[["snapshot", "cells"]].equals(kept[["snapshot", "cells"]]) and len(kept) > 0
 

@@ -310,14 +310,14 @@ def replace_and_open_again(new, old, close, derived):
 
 @pytest.mark.parametrize("put", [lambda new, old, *_: os.replace(new, old), lambda new, old, *_: shutil.copy(new, old),
                                  replace_and_open_again], ids=["renamed", "overwritten", "opened again"])
-@pytest.mark.parametrize("unlimited", [[], ["time"]])
+@pytest.mark.parametrize("unlimited, chunks", [([], None), ([], {}), (["time"], {})])
 @pytest.mark.parametrize("derive", [DERIVED["a day later"][0], DERIVED["resample"][0],
-                                    DERIVED["the same dates again"][0],
+                                    DERIVED["the same dates again"][0], DERIVED["coarsen"][0],
                                     lambda sst: sst.assign_coords(time=sst.time.dt.floor("7h"))])
-def test_a_netcdf_file_that_xarray_holds_open_needs_no_other_array(derive, unlimited, put):
+def test_a_netcdf_file_that_xarray_holds_open_needs_no_other_array(derive, unlimited, chunks, put):
     for name, day in ("latest.nc", 1), ("new.nc", 2):
         forecast(day).to_netcdf(name, unlimited_dims=unlimited, encoding={"time": {"units": "days since 2000-01-01"}})
-    opened = xr.open_dataset("latest.nc", chunks={})
+    opened = xr.open_dataset("latest.nc", chunks=chunks)
     derived, close = derive(opened.sst), opened._close
     del opened
     gc.collect()
