@@ -65,7 +65,7 @@ class Pauses : public Checker {
       for (Machine& one : world_.machines) {
         for (Machine& other : world_.machines) {
           expect(one.index >= other.index || !could_begin(one, other) ||
-                     !have_saved_input(record, one, other),
+                     need_a_third(record, one, other),
                  "the job waits for a second store, though {} and {} could begin", one.name,
                  other.name);
         }
@@ -158,15 +158,19 @@ class Pauses : public Checker {
   }
 
   // Two machines cannot do without input that a third has saved, since it cannot be loaded again.
-  bool have_saved_input(const Record& record, const Machine& one, const Machine& other) const {
-    const auto has = [&](const Machine& machine, const Shard& shard) {
-      return std::ranges::all_of(truth_.blobs_of(shard),
-                                 [&](Hash blob) { return machine.disk.keeps(blob); });
-    };
-    return !record.commit ||
-           std::ranges::all_of(truth_.shards_of(*record.commit), [&](const Shard& shard) {
-             return has(one, shard) || has(other, shard);
-           });
+  // If no machine keeps some shard of it, there is nothing to wait for.
+  bool need_a_third(const Record& record, const Machine& one, const Machine& other) const {
+    if (!record.commit) return false;
+    bool lack_a_shard = false;
+    for (const Shard& shard : truth_.shards_of(*record.commit)) {
+      const auto keeps_it = [&](const Machine& machine) {
+        return std::ranges::all_of(truth_.blobs_of(shard),
+                                   [&](Hash blob) { return machine.disk.keeps(blob); });
+      };
+      if (std::ranges::none_of(world_.machines, keeps_it)) return false;
+      if (!keeps_it(one) && !keeps_it(other)) lack_a_shard = true;
+    }
+    return lack_a_shard;
   }
 
   // A replica may be live and still out of reach, but not because a disk is full.
