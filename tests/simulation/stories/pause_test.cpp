@@ -144,5 +144,26 @@ TEST(Pause, AJobWithAHangingMachineAndAFullOneGetsHelp) {
   EXPECT_LT(result.took, 2min);
 }
 
+TEST(Pause, RandomJobsWithAHangingMachineAndAFullOneGetHelp) {
+  Scenario scenario = plain_job(3);
+  scenario.hardware.draws_tickets = true;
+  scenario.settings.commit_every = 0;
+  scenario.declare = random_job;
+  scenario.job.writes_output = true;
+  scenario.faults = {{.kind = "fail-stop", .wait = 1s, .machine = 0, .lasts = 1s},
+                     {.kind = "full-disk", .wait = 2s, .machine = 2},
+                     {.kind = "hanging-machine", .wait = 4s, .machine = 1}};
+  for (scenario.seed = 1; scenario.seed <= 30; ++scenario.seed) {
+    scenario.job.seed = scenario.seed;
+    const RunResult result = sim::Run(scenario, false).finish();
+    EXPECT_FALSE(result.violation) << scenario.seed << ": " << result.violation->text;
+  }
+}
+
+TEST(Pause, ADrawnJobWithAHangingMachineAndAFullOneGetsHelp) {
+  const RunResult result = sim::Run(draw_scenario(93791080177), false).finish();
+  EXPECT_FALSE(result.violation) << result.violation->text;
+}
+
 }  // namespace
 }  // namespace bw::sim::losses
