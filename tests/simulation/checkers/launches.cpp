@@ -13,6 +13,8 @@ class Launches : public Checker {
  private:
   void on_record(const Record* before, const Record& after) override {
     const View& view = *after.view;
+    if (before != nullptr && before->view->coordinator.instance != view.coordinator.instance)
+      heard_.erase(view.coordinator.instance);
     if (!world_.hardware.draws_tickets || !view.started()) return;
     if (before != nullptr && before->view->epoch == view.epoch) return;
     if (!first_began_at_) first_began_at_ = world_.now();
@@ -37,12 +39,37 @@ class Launches : public Checker {
     const Record* const record = world_.ledger.record();
     if (!world_.hardware.draws_tickets || record == nullptr || status.epoch != record->view->epoch)
       return;
-    // A coordinator that has never been admitted may only be the first machine of a resume.
-    const View& view = *record->view;
-    const bool is_member =
-        std::ranges::count(view.members, view.coordinator.instance, instance_of) > 0;
-    if (status.state == JobState::paused || (status.state == JobState::running && is_member))
+    // A coordinator that is no member, and hears none, may only be the first machine of a resume.
+    if (status.state == JobState::paused ||
+        (status.state == JobState::running &&
+         (is_led_by_member(*record->view) || had_heard_a_member(*record, status.written_at))))
       went_on_at_.insert(world_.now());
+  }
+
+  static bool is_led_by_member(const View& view) {
+    return std::ranges::count(view.members, view.coordinator.instance, instance_of) > 0;
+  }
+
+  void on_heartbeat(const NodeProcess& to, const Heartbeat& heartbeat) override {
+    if (!world_.hardware.draws_tickets || !to.record().view) return;
+    const View& view = *to.record().view;
+    if (view.coordinator.instance == to.info.instance && !is_led_by_member(view))
+      heard_[to.info.instance][heartbeat.node.name].push_back({world_.now(), heartbeat});
+  }
+
+  // A status reaches the ledger late, so only the heartbeats up to its writing count.
+  bool had_heard_a_member(const Record& record, Duration written_at) {
+    return std::ranges::any_of(record.view->members, [&](const Member& member) {
+      const Heartbeat* last = nullptr;
+      for (const auto& [at, one] : heard_[record.view->coordinator.instance][member.node.name]) {
+        const bool is_overtaken = last != nullptr && last->node.instance == one.node.instance &&
+                                  last->serial >= one.serial;
+        if (at <= written_at && !is_overtaken) last = &one;
+      }
+      return member.alive && last != nullptr &&
+             last->incarnation == member.worker_group.incarnation &&
+             last->progress.generation == record.generation;
+    });
   }
 
   // The placement of a job that slides does not say who works.
@@ -92,6 +119,13 @@ class Launches : public Checker {
                               [](const NodeProcess& node) { return node.info.instance; });
   }
 
+  struct Heard {
+    Time at;
+    Heartbeat heartbeat;
+  };
+
+  // What each coordinator heard from each machine while it was no member.
+  std::map<NodeInstanceId, std::map<std::string, std::vector<Heard>>> heard_;
   std::optional<Time> first_began_at_;
   Time began_at_{};  // when the input was last loaded for all blocks
   std::optional<bool> is_of_first_launch_;

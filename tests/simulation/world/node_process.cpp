@@ -128,8 +128,15 @@ void NodeProcess::send(const Address& node, Lane lane, NodeMessage message) {
       .send(bytes, [this, for_writer = Writer::is_writers(node),
                     message = std::move(message)](Process& to) mutable {
         if (world_.tracing()) world_.trace("{} <- {} {}", to.name, name, describe(message));
-        if (for_writer) return static_cast<NodeProcess&>(to).writer_.on_message(message);
-        static_cast<NodeProcess&>(to).node_->on_message(std::move(message));
+        auto& peer = static_cast<NodeProcess&>(to);
+        if (for_writer) return peer.writer_.on_message(message);
+        if (const auto* heartbeat = std::get_if<Heartbeat>(&message)) {
+          world_.tell(&Observer::on_heartbeat, peer, *heartbeat);
+        } else if (const auto* batch = std::get_if<Heartbeats>(&message)) {
+          for (const Heartbeat& one : batch->heartbeats)
+            world_.tell(&Observer::on_heartbeat, peer, one);
+        }
+        peer.node_->on_message(std::move(message));
       });
 }
 

@@ -31,6 +31,8 @@ class Observer {
   virtual void on_record(const Record* /*before*/, const Record& /*after*/) {}
   virtual void on_proposal(const Record& /*next*/) {}
   virtual void on_status(const CoordinatorStatus& /*status*/) {}
+  // Another node's heartbeat arrives, by itself or from a relay.
+  virtual void on_heartbeat(const NodeProcess& /*to*/, const Heartbeat& /*heartbeat*/) {}
   virtual void on_call(const WorkerProcess& /*worker*/, const Call& /*call*/) {}
   virtual void on_input_compared(const Machine& /*machine*/) {}
   virtual void on_envelope(const Envelope& /*envelope*/, Machine& /*to*/) {
