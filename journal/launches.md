@@ -76,3 +76,5 @@ Five planted bugs show that it can fail. `tests/cluster/test_identity.py` has th
 ## What it costs
 
 A job of the analyst's own code no longer resumes unasked, and a machine that returns to it does no work, until the author adds one line. A requeued Slurm job of that kind computes everything again.
+
+Once the first launch had a random id, it no longer won a tie of one machine against one, which had gone to the least id. `test_a_script_that_a_wrapper_starts_again_after_a_closed_job_is_of_another_launch` then failed in one of two runs, with the whole answer of the later launch. `launch_for` now prefers the first launch by name.

@@ -40,9 +40,14 @@ Ticket draw_ticket_on_word(const LedgerAtCommand& ledger) {
 std::optional<LaunchId> launch_for(const Record& record, const View& view) {
   if (record.commit && !record.start_over) return record.launch;
   if (record.launch && count_able_to_work(record, view) > 0) return record.launch;
-  std::map<LaunchId, std::size_t> sizes;
+  // Of two launches with as many machines, the first wins over one that has been started since.
+  std::map<LaunchId, std::pair<std::size_t, bool>> sizes;
   for (const Member& member : view.members) {
-    if (member.alive) ++sizes[member.worker_group.ticket.launch];
+    if (!member.alive) continue;
+    const Ticket& ticket = member.worker_group.ticket;
+    auto& [machines, is_first] = sizes[ticket.launch];
+    ++machines;
+    is_first = is_first || ticket.is_of_first_launch();
   }
   if (sizes.empty()) return record.launch;
   return std::ranges::max_element(sizes, {}, &decltype(sizes)::value_type::second)->first;
