@@ -233,7 +233,7 @@ double growth_by(std::span<const Codec> codecs) {
   double growth = 1;
   for (const Codec& codec : codecs) {
     if (codec.kind == Codec::Kind::scaling) growth *= growth_by_scaling(codec);
-    if (codec.kind == Codec::Kind::padding && !codec.parameters.empty())
+    if (codec.kind == Codec::Kind::padding && codec.parameters.size() == 2)
       growth *= std::max(codec.parameters.back(), 1U);
   }
   return growth;

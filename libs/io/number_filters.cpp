@@ -35,6 +35,14 @@ T sum_of(T a, T b) {
     return static_cast<T>(static_cast<std::uint64_t>(a) + static_cast<std::uint64_t>(b));
 }
 
+void check_parameters(const Codec& codec) {
+  const std::vector<std::uint32_t>& words = codec.parameters;
+  const bool is_scaling = codec.kind == Codec::Kind::scaling;
+  if (words.size() < (is_scaling ? 6U : 1U) ||
+      std::max(words[0], words[is_scaling ? 1 : 0]) > static_cast<std::uint32_t>(DataType::uint64))
+    throw Malformed("a filter on numbers has the wrong parameters");
+}
+
 }  // namespace
 
 Codec delta_filter(DataType type) {
@@ -53,6 +61,7 @@ Codec byte_swap_filter(DataType type) {
 }
 
 double growth_by_scaling(const Codec& codec) {
+  check_parameters(codec);
   const auto bytes = [&](int at) {
     return with_type(static_cast<DataType>(codec.parameters.at(at)),
                      [](auto one) -> double { return sizeof one; });
@@ -63,9 +72,7 @@ double growth_by_scaling(const Codec& codec) {
 std::size_t undo_number_filter(const Codec& codec, std::span<const std::byte> in,
                                std::span<std::byte> out) {
   const std::vector<std::uint32_t>& words = codec.parameters;
-  if (words.size() < (codec.kind == Codec::Kind::scaling ? 6U : 1U) ||
-      words[0] > static_cast<std::uint32_t>(DataType::uint64))
-    throw Malformed("a filter on numbers has the wrong parameters");
+  check_parameters(codec);
   return with_type(static_cast<DataType>(words.at(0)), [&]<class T>(T sum) {
     if (codec.kind == Codec::Kind::delta) {
       return transform<T, T>(
