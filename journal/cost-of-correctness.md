@@ -4,7 +4,19 @@
 
 ## Time
 
-TIMES
+Seven loads ran on a fresh virtual machine of 32 AMD EPYC cores, three times for each build, in turn. They are those of [the last comparison](yardstick-at-the-end.md). No difference is larger than the spread.
+
+| seconds | 66255f74 | d43f2784 |
+| --- | --- | --- |
+| `synthetic` | 25.71, 25.88, 26.24 | 27.63, 25.24, 26.61 |
+| `rows` | 3.55, 3.64, 4.19 | 3.70, 3.55, 3.76 |
+| `deflated` | 2.17, 2.47, 2.53 | 2.23, 2.25, 2.49 |
+| `zarr` | 2.28, 2.27, 2.61 | 2.19, 2.19, 2.40 |
+| `commits` | 16.41, 17.27, 19.09 | 15.99, 16.67, 16.55 |
+| `tiny` | 6.43, 6.13, 6.68 | 6.60, 5.92, 6.48 |
+| `trivial` | 0.11, 0.10, 0.10 | 0.09, 0.10, 0.08 |
+
+On a quieter machine, `synthetic` took 21.4 to 22.2 s at 66255f74, and 21.5 to 21.7 at d6a5cc09. None of these inputs has a valid range, and no Python call was timed.
 
 One catalog differs on purpose. In `rows`, 55 of 11.9 million eddies have another `polarity`, since [that of an eddy on the equator](bugs/polarity-on-the-equator-depends-on-the-blocks.md) no longer depends on rounding.
 All 55 lie within 1.2e-13 degrees of it, and every other column is equal. So each build's catalogs were compared only with its own first.

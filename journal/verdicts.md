@@ -13,7 +13,7 @@ This page says what has become of each. Where it says that no fix is possible, t
 | an output inside a Parquet folder is refused late | Fixed for outputs. `--dir` there was not tried |
 | a large edited file in a bucket passes at the start | By reading only: the writer reads it in full before it replaces it, so nothing is lost |
 | float32 -0.0 is printed as 0 in a CSV | Not tried; the values are equal |
-| the four finds of review-census on appending (killed remake, a writer of 66255f74, old labels, no dates) | Fixed, each with a test; their scripts give 0 |
+| four finds of the check of the fixes (killed remake, a writer of 66255f74, old labels, no dates) | Fixed, each with a test; their scripts give 0 |
 | a process outlived a refused census, once, at a load of 100 | Not reproduced. Perhaps a killed reader of headers, which `Forked::end` waits for only 1.3 s |
 | E30 (leaks) | Not tried. They cost only room |
 | a forbidden key; a lone holder | Fixed; their tests have moved |
@@ -137,7 +137,8 @@ These were seen once, or follow from the code, but no test reproduces them relia
 | losses | One trial on 44 machines, on a badly overloaded host, stayed paused. The same seed had passed before. |
 | losses | `blockwork restart` went to a lasting copy whose objects were gone, and paused again. |
 | output | A launcher that is killed may leave a file `.blockwork-HASH` beside the output. A killed append's staging folder may outlive a later run. |
-| buckets | A large file that is edited and sent again with its metadata may pass the check at a job's start. |
+| memory | A sliding job with seams of 6 MB may exceed the smallest `--memory` that admits it, on a host where no other program shares its libraries. |
+| appending | A record of 66255f74 that has "nan" for missing text in a variable without time refuses an append in which that text is still missing. |
 | pools | An attribute that the script had set on a DataFrame was lost, and a strided array in Fortran order gave other last digits of a sum. |
 | pools | A Zarr result in a bucket counts as the analyst's code in the next call. `dir=` is ignored. A module with a `numba.stencil` raised a TypeError. |
 | signals | A Python node ran on for 29 s after an early SIGINT, and a Python holder that got one while it published died of it. |
