@@ -133,3 +133,23 @@ def test_a_derivative_is_right_at_the_seam(dim, dtype, step):
     wave = (np.cos(30 * np.radians(globe.lon.astype(float))) / 30 + globe).astype("f4")
     slope = bw.apply(lambda s: s.differentiate("lon"), wave, depth={dim: 1}, periodic=dim, processes=2)
     np.testing.assert_allclose(np.degrees(slope.isel({dim: 0})), 1, atol=0.01)
+
+
+@pytest.mark.parametrize("combine", ["sum", operator.add])
+def test_months_are_labels_although_a_climatology_has_them_as_a_dimension(combine):
+    def squares(cells, normal):
+        return ((cells.groupby("time.month") - normal) ** 2).groupby("time.month").sum()
+
+    normal = rain().groupby("time.month").mean()
+    result = bw.apply(squares, rain(), normal, combine=combine, blocks={"time": 7}, processes=2)
+    xr.testing.assert_allclose(result, squares(rain(), normal))
+
+
+def test_falling_labels_still_fall_after_they_are_joined():
+    def greatest(cells):
+        return cells.max("time").dropna("lat")
+
+    field = rain().assign_coords(lat=[50, 40, 30])
+    field[:3000, 0] = np.nan
+    result = bw.apply(greatest, field, combine="nanmax", blocks={"time": 5}, processes=2)
+    xr.testing.assert_equal(result, greatest(field))

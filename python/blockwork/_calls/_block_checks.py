@@ -91,6 +91,8 @@ class BlockChecks:
                 for dim in long if self._combination.how == "sum" else ():
                     if self._may_count_twice(result, dim):
                         self._check_combine(self._held, box, dim, result)
+            for dim in self._combined if self._combination.how == "mean" else ():
+                self._check_mean_with_next(box, dim)
             return result
         except ValueError as error:
             if not has_empty_bins(error):
@@ -98,6 +100,16 @@ class BlockChecks:
             return self._nothing_for_land(error)
         finally:
             self._held = Cutout({}, {})
+
+    def _check_mean_with_next(self, box: Box, dim: Hashable) -> None:
+        """The gaps may change just where the block ends, as they must if it is one snapshot."""
+        if (end := box[dim].stop) == self._operands.sizes[dim]:
+            return
+        pair = {**box, dim: range(end - 1, end + 1)}
+        cutout = self._cutout_with(self._operands.with_halo(pair))
+        if any(np.diff(np.isnan(cutout.arrays[key]), axis=one.dims.index(dim)).any()
+               for key, one in self._operands.sources.items() if dim in one.dims and is_real(one)):
+            self._check_parts(cutout, pair, dim, None, counts_nan=False)  # the merge of the blocks judges a NaN
 
     def _may_count_twice(self, result: Returned, dim: Hashable) -> bool:
         """The sum of a Dataset has a variable that never had `dim`, which would count once for each block."""
@@ -180,17 +192,21 @@ class BlockChecks:
             box = {one: along[max((len(along) - length) // 2, 0):][:length] if one in self._layout.free else along
                    for one, along in box.items()
                    for length in [_MERGED_LENGTH if one in self._combined else _KEPT_LENGTH]}
-        if len(box[dim]) < 2 or not self._parts_differ(cutout, box, dim, result):
+        self._check_parts(cutout, box, dim, result)
+
+    def _check_parts(self, cutout: Cutout, box: Box, dim: Hashable, result: Returned | None,
+                     counts_nan: bool = True) -> None:
+        if len(box[dim]) < 2 or not self._parts_differ(cutout, box, dim, result, counts_nan):
             return
         wide = self._operands.with_halo(box)  # a sum of many values in float32 depends on their order
         doubles = {key: array.astype(float) if array.dtype.kind == "f" and key in self._spanning else array
                    for key, array in self._operands.copies(cutout, wide).items()}
-        if self._parts_differ(Cutout(wide, doubles), box, dim, None):
+        if self._parts_differ(Cutout(wide, doubles), box, dim, None, counts_nan):
             raise BadInput(f"`combine` does not make the result of a block from those of its parts along {dim}, so the "
                            f"answer depends on the blocks: give whole={dim!r}. For a mean with weights or groups, "
                            "combine a sum and a count; for a sum that does not skip NaN, give combine=operator.add")
 
-    def _parts_differ(self, cutout: Cutout, box: Box, dim: Hashable, whole: Returned | None) -> bool:
+    def _parts_differ(self, cutout: Cutout, box: Box, dim: Hashable, whole: Returned | None, counts_nan: bool) -> bool:
         """The two parts are unequal, or the mean of their means would be right."""
         cut, combination = max(len(box[dim]) // 3, 1), self._combination
         try:
@@ -207,6 +223,8 @@ class BlockChecks:
             merged = combination.merge(dim, *(one.copy() for one in own))
             assert merged is not None
             ours, theirs = combination.aligned([self._layout.part(lacking, whole), without_absent(merged)])
+            for name in () if counts_nan else names:
+                theirs.variables[name] = theirs.variables[name].where(ours.variables[name].notnull())
             if _differ(ours, theirs, names, own):
                 return not _differ(whole, self._evaluate(cutout, box), names)  # not if it is random
         return False

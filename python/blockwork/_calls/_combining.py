@@ -4,7 +4,7 @@ import dataclasses
 import functools
 import math
 import operator
-from collections.abc import Callable, Hashable, Sequence
+from collections.abc import Callable, Hashable, Iterable, Sequence
 from typing import Any
 
 import numpy as np
@@ -73,20 +73,31 @@ class Combination:
                     for one in cutout.arrays.values() if one.dtype.kind == "f"):
                 raise BadInput(_BOTH_INFINITIES)
             if self.how == "mean":
-                returned.weights[name] = self._weights_of(name, variable, cutout, box)
+                returned.weights[name] = self._weights_of(name, returned, cutout, box)
         return returned
 
-    def _weights_of(self, name: Hashable, mean: Any, cutout: Cutout, box: Box) -> np.ndarray:
+    def _kept_cells(self, returned: Returned, dims: Iterable[Hashable]) -> dict[Hashable, np.ndarray]:
+        """Their positions, along those of these whole dimensions whose labels the result has from the input."""
+        kept = {}
+        for dim in dims:
+            given, own = self._operands.variable_named(dim)[1], returned.variables.get(dim)
+            if given is not None and own is not None and given.dims == own.dims == (dim,):
+                if (labels := given.to_index()).is_unique and own.to_index().isin(labels).all():
+                    kept[dim] = labels.get_indexer(own.to_index())
+        return kept
+
+    def _weights_of(self, name: Hashable, returned: Returned, cutout: Cutout, box: Box) -> np.ndarray:
         """How many cells have a value: in the variable of the same name, or else in all the fields."""
         import xarray
 
-        if mean.dtype.kind not in "fc":
+        if (mean := returned.variables[name]).dtype.kind not in "fc":
             raise BadInput(f'combine="mean" merges means, but {called(name)} holds {mean.dtype}')
         sources, free = self._operands.sources, self._layout.free
         keys = [key for key in sources if key[1] == name != LONE] or [
             key for key, one in sources.items() if set(one.dims) <= set(box)]
         has_value = functools.reduce(operator.and_, (xarray.Variable(dims, cutout.arrays[key][slices_in(
             cutout.box, box, dims)]).notnull() for key in keys for dims in [sources[key].dims]))
+        has_value = has_value.isel(self._kept_cells(returned, set(has_value.dims) & set(mean.dims) - set(free)))
         dropped = [dim for dim, length in has_value.sizes.items() if mean.sizes.get(dim) != length]
         repeats = math.prod(len(box[dim]) for dim in free if dim not in (*has_value.dims, *mean.dims))
         counts = has_value.sum(dropped).set_dims(dict(mean.sizes)).values
@@ -125,7 +136,8 @@ class Combination:
         if not names:
             return earlier
         dims = with_other_labels(earlier, later, self._layout.growing)
-        for other in (other for other in dims if other in self._operands.sizes and not self._skips_nan):
+        beside = {other for one in self._operands.sources.values() if dim in one.dims for other in one.dims}
+        for other in (other for other in dims if other in beside and not self._skips_nan):
             raise BadInput(f"the function drops other cells of {other} in one block than in another, so their results "
                            "would be partial. Let it keep them all, and drop them afterwards. Or, if a block without "
                            'them has nothing to add, give combine="nansum", "nanmin" or "nanmax"')

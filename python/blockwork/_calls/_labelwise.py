@@ -58,6 +58,10 @@ def _as_the_function_labels(merge: Merge, earlier: Returned, later: Returned,
     return None
 
 
+def _are_falling(indexes: Collection[Any]) -> bool:
+    return all(one.is_monotonic_decreasing for one in indexes) and any(len(one) > 1 for one in indexes)
+
+
 def _with_all_labels(earlier: Returned, later: Returned, merged: Returned, dims: Collection[Hashable]) -> Returned:
     """`merged` has the labels that both have."""
     import xarray
@@ -66,6 +70,7 @@ def _with_all_labels(earlier: Returned, later: Returned, merged: Returned, dims:
                                      if name in part.coords and set(one.dims) & set(dims)})
               for part in (earlier, later)]
     labels = xarray.merge(frames, join="outer", compat="no_conflicts")
+    labels = labels.sortby([dim for dim in dims if _are_falling([one.indexes[dim] for one in frames])], ascending=False)
     first, second, both = (_at(part, {dim: labels.indexes[dim] for dim in dims}) for part in (earlier, later, merged))
     variables, absent = earlier.variables | dict(labels.variables), {}
     for name, variable in first.data().items():
