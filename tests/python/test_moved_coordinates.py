@@ -440,3 +440,22 @@ def test_a_forecast_that_is_older_than_the_script_and_is_renamed_into_place_is_r
     put("next", "latest")
     with pytest.raises(bw.BadInput, match="was replaced.*'time'"):
         bw.reduce(sst, "mean", "x", processes=1)
+
+
+@pytest.mark.parametrize("reduced", [lambda sst: sst.groupby("time.day").mean(),
+                                     lambda sst: sst.sel(time=slice("2024-01-02", None)).mean("time")])
+def test_the_dataset_shows_a_move_of_dates_that_have_been_reduced_away(reduced):
+    forecast(1).to_zarr("latest.zarr")
+    sst = opened_forecast()
+    xr.testing.assert_equal(bw.compute(reduced(sst), processes=1), reduced(forecast(1).sst))
+    forecast(2).to_zarr("latest.zarr", mode="w")
+    with pytest.raises(bw.BadInput, match="was replaced.*'time'"):
+        bw.compute(reduced(sst), processes=1)
+
+
+@pytest.mark.parametrize("derived", [lambda sst: sst.convert_calendar("noleap") * 2,
+                                     lambda sst: sst.coarsen(x=2).mean().stack(cell=["time", "x"])])
+def test_another_calendar_or_a_stacked_axis_is_no_sign_of_a_move(derived):
+    forecast(1).assign_coords(x=np.arange(4.)).to_zarr("latest.zarr")
+    sst = opened_forecast()
+    xr.testing.assert_equal(bw.compute(derived(sst), processes=1), derived(sst))

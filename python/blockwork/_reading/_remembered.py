@@ -76,7 +76,9 @@ def _has_other_epoch(ours: Any, stored: Coordinate) -> bool:
 
 
 def _keys(values: np.ndarray) -> list[Any]:
-    return [one if one == one else None for one in values.ravel().tolist()]
+    """cftime's dates become text, since those of two calendars cannot be compared."""
+    return [one.isoformat() if hasattr(one, "calendar") else one if one == one else None
+            for one in values.ravel().tolist()]
 
 
 def _is_equal(ours: np.ndarray, theirs: np.ndarray, is_exact: bool) -> bool:
@@ -198,7 +200,8 @@ def _arrays_in(source: Any) -> Iterator[Any]:
 
     if isinstance(source, xarray.Dataset):
         yield from (source[name] for name, one in source.data_vars.variables.items() if not one._in_memory)
-    elif isinstance(source, xarray.DataArray) and not source.variable._in_memory:
+    elif isinstance(source, xarray.DataArray) and not (source.variable._in_memory or isinstance(
+            source.variable._data, xarray.core.indexing.PandasIndexingAdapter)):
         yield source
 
 
@@ -225,6 +228,11 @@ def _unsliced(axes: list[_Axis], held: set[_Axis], slices: Iterable[tuple[list[V
                   key=lambda axis: axis.path not in refuted)  # the message names the first
 
 
+def _replaced(axis: _Axis) -> BadInput:
+    return BadInput(f"{axis.path} was replaced after xarray had opened it, as its coordinate {axis.dim!r} shows: "
+                    f"{OPEN_AGAIN}. (If it is the script that has changed that coordinate, {_KEEP_IT}.)")
+
+
 class _Comparison:
     def __init__(self, files: Files, reader: _reader_process.ReaderProcess) -> None:
         self._files, self._reader = files, reader
@@ -240,16 +248,24 @@ class _Comparison:
         axes = self.axes_under(array)
         for dim in dict.fromkeys(axis.dim for axis in axes):
             along = [axis for axis in axes if axis.dim == dim]
-            names = self._names_for(array, along)
-            outcomes = [self._unproved(array, array[name], along, all_axes) for name in names]
-            if not outcomes or not all(outcomes):
+            if not (names := self._names_for(array, along)):
+                self._check_by_others(along, all_axes)
+                continue
+            if not all(outcomes := [self._unproved(array, array[name], along, all_axes) for name in names]):
                 continue
             if self._is_contradicted(array, array[names[0]], along):
-                raise BadInput(f"{outcomes[0][0].path} was replaced after xarray had opened it, as its coordinate "
-                               f"{dim!r} shows: {OPEN_AGAIN}. (If it is the script that has changed that coordinate, "
-                               f"{_KEEP_IT}.)")
+                raise _replaced(outcomes[0][0])
             raise BadInput(f"the script has changed or regrouped the coordinate {dim!r}, so nothing shows whether "
                            f"{outcomes[0][0].path} was replaced after xarray had opened it: {_KEEP_IT}")
+
+    def _check_by_others(self, axes: list[_Axis], all_axes: list[_Axis]) -> None:
+        """For a coordinate that the array has lost, but by which it may have selected or grouped its cells."""
+        leaves, dim = {id(axis.leaf) for axis in axes}, axes[0].dim
+        others = [other for other in self._others_on(dim) if leaves <= set(map(id, _leaves(other.variable._data)))
+                  and dim in self._names_for(other, axes)]
+        if all(self._unproved(other, other[dim], axes, all_axes) for other in others) and any(
+                self._is_contradicted(other, other[dim], axes) for other in others):
+            raise _replaced(axes[0])
 
     def _is_contradicted(self, array: Any, ours: Any, axes: list[_Axis]) -> bool:
         """Of an array that is not proved: whether labels that came from its files, and not from the script, differ."""
