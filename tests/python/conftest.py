@@ -1,5 +1,6 @@
 """These tests use the installed package (`make venv`), and the cluster tests' harness."""
 
+import gc
 import itertools
 import runpy
 import sys
@@ -12,6 +13,18 @@ import pytest
 CLUSTER = Path(__file__).resolve().parents[1] / "cluster"
 sys.path.append(str(CLUSTER))
 jobs, s3, start_node = map(runpy.run_path(str(CLUSTER / "conftest.py")).get, ["jobs", "s3", "start_node"])
+
+
+@pytest.fixture(scope="session")
+def frozen_modules():
+    """So that a collection need not go through all that was imported."""
+    gc.freeze()
+
+
+@pytest.fixture(autouse=True)
+def without_earlier_garbage(frozen_modules):
+    """A NetCDF file that an earlier test has dropped would be closed on some thread, while Dask reads on another."""
+    gc.collect()
 
 
 @pytest.fixture(autouse=True)

@@ -3,7 +3,6 @@
 The record is never decoded. The new part is encoded as the record is, and only stored numbers are compared and joined.
 """
 
-import concurrent.futures
 import hashlib
 import json
 import os
@@ -15,7 +14,7 @@ import numpy as np
 from .. import _engine
 from .._errors import BadInput
 from .._plans import _fields, _sources
-from .._reading import _input
+from .._reading import _input, _threads
 from .._writing import _outputs, _read_back
 from .._writing._attribute_rules import without_storage
 from .._writing._encoding import DECODERS, Encoding, Unencoded, decoding_of, is_netcdf
@@ -144,8 +143,7 @@ class Append:
         are_same = record.chunk(new.chunksizes).data.map_blocks(
             lambda old, cells: _are_same(encoding.kept(old), encoding.stored(_fields.unmasked(cells))), new.data,
             meta=np.empty((0,) * new.ndim, bool))
-        # The pool's threads must have ended before the workers of a later job are forked.
-        with concurrent.futures.ThreadPoolExecutor() as pool:
+        with _threads.pool_for(are_same) as pool:
             return bool(are_same.all().compute(scheduler="threads", pool=pool))
 
     def _positions_of_labels(self, names: list[Hashable]) -> tuple[np.ndarray, np.ndarray]:

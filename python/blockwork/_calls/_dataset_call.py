@@ -1,6 +1,5 @@
 """What `compute` and `apply` share: fields of any dimensions, and a job whose blocks are all of one shape."""
 
-import concurrent.futures
 import contextlib
 import importlib.util
 import math
@@ -15,7 +14,7 @@ from .._errors import BadInput, JobFailed
 from .._fingerprint._digest import Lookup, digest_of, without_remarks
 from .._plans import _fields, _merging, _sources
 from .._plans._block import Answer, Block, with_block
-from .._reading import _input, _maps
+from .._reading import _input, _maps, _threads
 from .._writing import _outputs, _read_back
 from .._writing._dataset_output import Box, DatasetOutput
 from . import _matching
@@ -47,8 +46,7 @@ def identity_of(variables: Mapping[Hashable, Any]) -> str:
 def in_memory(dataset: Any, reader: _input.Input) -> Any:
     """Computes the small variables that the script holds. The job is refused if their files change meanwhile."""
     lazy = [one.data for one in dataset.variables.values() if one.chunks is not None]
-    # The pool's threads must have ended before the workers are forked.
-    with reader.files.reading(lazy), concurrent.futures.ThreadPoolExecutor() as pool:
+    with reader.files.reading(lazy), _threads.pool_for(*lazy) as pool:
         return dataset.compute(scheduler="threads", pool=pool)
 
 

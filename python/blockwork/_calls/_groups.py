@@ -9,7 +9,7 @@ from typing import TYPE_CHECKING, Any, NamedTuple
 import numpy as np
 
 from .._errors import BadInput
-from .._reading import _maps
+from .._reading import _maps, _threads
 from .._reading._dask import repeatable
 from .._reading._datasets import Variable
 from .._reading._dimensions import is_same_coordinate, labels_of
@@ -75,7 +75,8 @@ def _distinct(variable: Any) -> np.ndarray:
     if variable.chunks is not None:
         import dask
 
-        parts = dask.compute(*map(dask.delayed(_distinct_in), repeatable(variable.data).to_delayed().flat))
+        with _threads.keeping_netcdf_open():
+            parts = dask.compute(*map(dask.delayed(_distinct_in), repeatable(variable.data).to_delayed().flat))
     else:
         step = max(_MAX_LOADED_CELLS * len(variable) // variable.size, 1)
         parts = [_distinct_in(variable[first:first + step].values) for first in range(0, len(variable), step)]
@@ -126,7 +127,8 @@ def _with_labels(cells: "xarray.Dataset", by: Any) -> tuple["xarray.Dataset", An
         return cells.assign_coords({name: labels.variable}), {name: UniqueGrouper(labels=_distinct(labels.variable))}
     if labels.chunks is None:
         return cells, by
-    labels = repeatable(labels).compute()
+    with _threads.keeping_netcdf_open():
+        labels = repeatable(labels).compute()
     return (cells.assign_coords({by: labels}), by) if isinstance(by, str) else (cells, labels)
 
 
@@ -183,8 +185,9 @@ def _grouped_by_engine(cells: "xarray.Dataset", by: Any) -> Groups | None:
 def _grouped_by_xarray(cells: "xarray.Dataset", by: Any) -> Groups:
     grouped = cells.groupby(by)
     codes = grouped.encoded.codes.variable
-    if not _is_left_to_workers(codes, cells.dims):
-        codes = codes.compute()
+    if codes.chunks is not None and not _is_left_to_workers(codes, cells.dims):
+        with _threads.keeping_netcdf_open():
+            codes = codes.compute()
     return Groups(dict(codes.sizes), _coords_of(grouped), codes, find_codes=lambda: codes)
 
 

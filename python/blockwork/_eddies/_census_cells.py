@@ -19,7 +19,7 @@ from .. import _engine
 from .._errors import BadInput
 from .._fingerprint._digest import digest_of
 from .._plans import _fields
-from .._reading import _graphs
+from .._reading import _threads
 from .._reading._description import header_of
 from .._reading._lazy import Corner, Picked, View
 from .._reading._packing import PACKING, NotAsStored, StoredForm, is_packed_alike
@@ -58,8 +58,10 @@ def _reading_here(variable: Any, script: ScriptInput) -> Iterator[Callable[[Any]
     options = {}
     with script.reading(variable), contextlib.ExitStack() as stack:
         if _is_computed_elsewhere(variable._data):
-            pool = stack.enter_context(concurrent.futures.ThreadPoolExecutor(_graphs.thread_count(variable._data)))
+            pool = stack.enter_context(_threads.pool_for(variable._data))
             options = dict(scheduler=sys.modules["dask.threaded"].get, pool=pool)
+        elif hasattr(variable._data, "dask"):
+            stack.enter_context(_threads.keeping_netcdf_open())
         yield lambda index: repeated(functools.partial(_cells_of, variable[index], **options))
 
 

@@ -9,7 +9,6 @@ A step is known only by its function and its arguments (see `_layers`). Any othe
 """
 
 import bisect
-import concurrent.futures
 import contextlib
 import copy
 import functools
@@ -24,7 +23,7 @@ from typing import Any
 import numpy as np
 
 from .._plans import _fields
-from . import _graphs, _versions
+from . import _graphs, _threads, _versions
 from ._backend import DecodedByXarray
 from ._coarsened import Coarsened, factors_of
 from ._layers import Kind, call_in, elementwise_function, kind_of
@@ -350,24 +349,29 @@ class Translator:
                                     for key, opened in layers[name].items()}
         return _on_copies(HighLevelGraph(layers, dependencies))
 
-    def _compute_small_results(self) -> None:
-        import dask.threaded
-
+    def _small_results(self) -> Iterator[str]:
         waiting, seen = [self._array.name], set(self._computed)
         while waiting:
             if (name := waiting.pop()) in seen:
                 continue
             seen.add(name)
-            if not self._is_worth_computing(name):
+            if self._is_worth_computing(name):
+                yield name
+            else:
                 waiting += sorted(self._graph.dependencies[name])
-                continue
-            keys = [key for key in self._graph.layers[name].get_output_keys() if key[0] == name]
-            # The pool's threads must have ended before the workers are forked.
-            with (self._reading([types.SimpleNamespace(dask=self._graph.cull_layers([name]))]),
-                  concurrent.futures.ThreadPoolExecutor(_graphs.thread_count(self._array)) as pool):
-                graph = dask.array.optimize(self._graph_for(name), keys)
-                chunks = repeated(functools.partial(dask.threaded.get, graph, keys, pool=pool))
-            self._computed[name] = dict(zip(keys, map(np.asanyarray, chunks)))
+
+    def _compute_small_results(self) -> None:
+        import dask.threaded
+
+        with contextlib.ExitStack() as cleanup:
+            pool = None
+            for name in self._small_results():
+                pool = pool or cleanup.enter_context(_threads.pool_for(self._array))
+                keys = [key for key in self._graph.layers[name].get_output_keys() if key[0] == name]
+                with self._reading([types.SimpleNamespace(dask=self._graph.cull_layers([name]))]):
+                    graph = dask.array.optimize(self._graph_for(name), keys)
+                    chunks = repeated(functools.partial(dask.threaded.get, graph, keys, pool=pool))
+                self._computed[name] = dict(zip(keys, map(np.asanyarray, chunks)))
 
     def _is_worth_computing(self, name: str) -> bool:
         layer, inputs = self._graph.layers[name], self._graph.dependencies[name]

@@ -4,7 +4,6 @@
 `dask.optimize` makes one layer of all the graphs that it is given.
 """
 
-import os
 from collections.abc import Iterable, Iterator
 from typing import Any
 
@@ -61,17 +60,3 @@ def arrays_under(lazy: Any) -> Iterable[Any]:
                 return arrays_read_for(lazy)
             found += merged
     return found
-
-
-def thread_count(lazy: Any) -> int:
-    """How many threads may run its tasks in this process. Under any scheduler but Dask's own pool of threads, they
-    need not be safe for threads."""
-    import dask.threaded
-
-    if dask.base.get_scheduler(collections=[lazy]) is not dask.threaded.get or dask.config.get("pool", None):
-        return 1
-    # netCDF4 is not safe for threads, and `from_array`, unlike xarray, puts no lock around it.
-    if any(type(one).__module__.startswith("netCDF4") for one in arrays_under(lazy)):
-        return 1
-    cores = len(os.sched_getaffinity(0))
-    return min(cores, dask.config.get("num_workers", None) or cores)

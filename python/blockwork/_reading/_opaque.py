@@ -4,7 +4,6 @@ Nothing says which files such a task reads, and workers would run it many times.
 the script, and a large one needs its files to be declared. See journal/declared-input.md.
 """
 
-import concurrent.futures
 import contextlib
 import functools
 import gc
@@ -13,7 +12,7 @@ from typing import Any
 
 import numpy as np
 
-from . import _graphs
+from . import _graphs, _threads
 from .._fingerprint._code import is_analysts, variables_of
 from .._errors import BadInput
 from ._retries import repeated
@@ -99,8 +98,7 @@ def computed(*arrays: Any) -> list[Any]:
 
     keys = [list(flatten(array.__dask_keys__())) for array in arrays]
     graph = HighLevelGraph.merge(*(array.dask for array in arrays))
-    # The pool's threads must have ended before the workers are forked.
-    with concurrent.futures.ThreadPoolExecutor(min(map(_graphs.thread_count, arrays))) as pool:
+    with _threads.pool_for(*arrays) as pool:
         chunks = repeated(functools.partial(dask.threaded.get, graph, keys, pool=pool))
     return list(map(in_memory, arrays, keys, chunks))
 
