@@ -18,6 +18,8 @@ struct Fold {
   std::int64_t column_sum = 0;
   std::int64_t columns = 0;  // around the globe
 
+  bool operator==(const Fold&) const = default;
+
   std::int64_t twin_column(std::int64_t column) const {
     return wrapped(column_sum - column, columns);
   }

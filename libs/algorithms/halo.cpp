@@ -1,6 +1,7 @@
 #include <fmt/format.h>
 
 #include <blockwork/algorithms/halo.hpp>
+#include <blockwork/io/map_layout.hpp>
 
 namespace bw {
 namespace {
@@ -33,6 +34,15 @@ std::vector<Image> images_of(const Box& box, const Grid& grid) {
     images = std::move(divided);
   }
   return images;
+}
+
+// Whether the point at that offset in the box is a cell of the grid, or an image of one.
+bool has_cell(const Grid& grid, const Box& box, std::int64_t offset) {
+  for (int axis = box.lower.size() - 1; axis >= 0; offset /= box.shape()[axis--]) {
+    const std::int64_t at = box.lower[axis] + offset % box.shape()[axis];
+    if (!grid.periodic[axis] && (at < 0 || at >= grid.cells[axis])) return false;
+  }
+  return true;
 }
 
 bool is_within(const Box& part, const Box& box) { return box.intersect(part) == part; }
@@ -84,6 +94,48 @@ void read_with_halo(const Field& field, const Grid& grid, const Box& box, T fill
   }
 }
 
+std::optional<detail::HaloFold> detail::fold_in_halo(const Field& field, std::size_t number,
+                                                     const Grid& grid, const Halo& halo) {
+  if (!field.variable()) return std::nullopt;
+  const Variable& variable = *field.variable();
+  const bool is_stated = number < halo.fold.size();
+  const AcrossFold how = is_stated ? halo.fold[number] : AcrossFold::scalar;
+  const auto fold = fold_within_depth(variable, grid, halo.depth, how == AcrossFold::edge);
+  if (!fold) return std::nullopt;
+  if (!is_stated && !is_stated_scalar(variable.info())) {
+    throw BadInput(fmt::format(
+        "the halo of '{}' reaches across the north fold, where a vector's component along the grid "
+        "changes its sign: say in Halo::fold whether it is a scalar or a vector",
+        variable.info().name));
+  }
+  return HaloFold{*fold, how == AcrossFold::vector};
+}
+
+template <std::floating_point T>
+void detail::read_across(const HaloFold& across, const Field& field, const Grid& grid,
+                         Array<T>& array) {
+  const int y = grid.cells.size() - 2;
+  const Box& box = array.box();
+  Box twins = box;
+  twins.lower[y] = across.fold.row_sum + 1 - box.upper[y];
+  twins.upper[y] = across.fold.row_sum + 1 - std::max(box.lower[y], grid.cells[y]);
+  twins.lower[y + 1] = across.fold.column_sum + 1 - box.upper[y + 1];
+  twins.upper[y + 1] = across.fold.column_sum + 1 - box.lower[y + 1];
+  if (box.upper[y] <= grid.cells[y] || box.cells() == 0) return;
+  std::vector<T> cells(twins.cells());
+  read_with_halo<T>(field, grid, twins, std::numeric_limits<T>::quiet_NaN(), cells);
+  // In each plane, the twins in reverse order are the last cells of the array.
+  const std::int64_t count = twins.shape()[y] * twins.shape()[y + 1];
+  const std::int64_t plane = box.shape()[y] * box.shape()[y + 1];
+  for (std::int64_t at = 0; at < std::ssize(cells); ++at) {
+    if (!has_cell(grid, twins, at)) continue;  // so it keeps the fill
+    array.values()[(at / count + 1) * plane - 1 - at % count] =
+        across.negates ? -cells[at] : cells[at];
+  }
+}
+
+template void detail::read_across(const HaloFold&, const Field&, const Grid&, Array<float>&);
+template void detail::read_across(const HaloFold&, const Field&, const Grid&, Array<double>&);
 template void read_with_halo(const Field&, const Grid&, const Box&, float, std::span<float>);
 template void read_with_halo(const Field&, const Grid&, const Box&, double, std::span<double>);
 template void read_with_halo(const Field&, const Grid&, const Box&, std::int64_t,

@@ -4,10 +4,10 @@
 #include <numbers>
 
 #include "base/arithmetic.hpp"
-#include "grids/cell_positions.hpp"
-#include "grids/planes.hpp"
 #include "grids/shared_tiles.hpp"
 #include "io/huge_pages.hpp"
+#include "io/maps/cell_positions.hpp"
+#include "io/maps/planes.hpp"
 
 namespace bw {
 namespace {

@@ -5,11 +5,11 @@
 #include <cmath>
 #include <numbers>
 
-#include "grids/cell_positions.hpp"
 #include "grids/field_names.hpp"
 #include "grids/file_axes.hpp"
 #include "grids/projection.hpp"
 #include "grids/stagger.hpp"
+#include "io/maps/cell_positions.hpp"
 
 namespace bw::grids {
 namespace {

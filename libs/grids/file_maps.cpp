@@ -4,12 +4,13 @@
 
 #include <algorithm>
 #include <blockwork/errors.hpp>
+#include <blockwork/io/map_layout.hpp>
 #include <cmath>
 #include <numeric>
 
-#include "grids/cell_positions.hpp"
-#include "grids/planes.hpp"
 #include "grids/stagger.hpp"
+#include "io/maps/cell_positions.hpp"
+#include "io/maps/planes.hpp"
 
 namespace bw::grids {
 namespace {
@@ -42,32 +43,8 @@ void check_has_positions(const CoordinatePair& pair, const Coordinates2D& points
       pair.x.name(), pair.y.name()));
 }
 
-// Those of an axis whose coordinate is the distance along one row (axis 1) or column (axis 0),
-// which lies so many quarters into the grid. None if it lacks a position.
-std::vector<std::int64_t> holes_in_line(const Coordinates2D& points, int axis, int quarters) {
-  Box line{{0, 0}, {points.rows, points.columns}};
-  line.lower[1 - axis] = quarters * line.upper[1 - axis] / 4;
-  line.upper[1 - axis] = line.lower[1 - axis] + 1;
-  const std::vector<Position> p = points.positions(line);
-  std::vector<double> distances{0};
-  for (std::size_t i = 1; i < p.size(); ++i) {
-    const Position step = difference(p[i], p[i - 1]);
-    distances.push_back(distances.back() + std::sqrt(dot(step, step)));
-  }
-  return layout_of(distances, std::nullopt).holes;
-}
-
 // A box that was cut from both ends of a global grid has its two halves the wrong way round.
-void check_no_hole(const CoordinatePair& pair, const Coordinates2D& points, int axis) {
-  std::vector<std::int64_t> holes = holes_in_line(points, axis, 2);
-  // Models leave any numbers in their outermost rows, as HYCOM does beyond its fold.
-  std::erase_if(holes,
-                [&](auto hole) { return axis == 0 && (hole <= 2 || hole >= points.rows - 2); });
-  for (const int quarters : {1, 3}) {
-    if (holes.empty()) return;
-    const std::vector<std::int64_t> others = holes_in_line(points, axis, quarters);
-    std::erase_if(holes, [&](auto hole) { return !std::ranges::binary_search(others, hole); });
-  }
+void refuse_any(const std::vector<std::int64_t>& holes, const CoordinatePair& pair, int axis) {
   if (holes.empty()) return;
   pair.x.refuse(fmt::format(
       "'{0}' and '{1}' have a hole before {4} {2}; if this is a box across the seam, put that "
@@ -76,13 +53,38 @@ void check_no_hole(const CoordinatePair& pair, const Coordinates2D& points, int 
       axis == 0 ? "row" : "column"));
 }
 
+// One or two outermost rows that lie beyond a hole lose their positions, and so are land. They are
+// too few to hold an eddy, and models leave any numbers there, as HYCOM does beyond its fold.
+void end_at_holes(const CoordinatePair& pair, Coordinates2D& points) {
+  constexpr std::int64_t outermost = 2;
+  refuse_any(holes_along(points, 1), pair, 1);
+  std::int64_t south = 0;
+  std::int64_t north = points.rows;
+  for (const std::int64_t hole : holes_along(points, 0)) {
+    if (hole <= outermost) {
+      south = hole;
+    } else if (hole >= points.rows - outermost) {
+      north = std::min(north, hole);
+    } else {
+      refuse_any({hole}, pair, 0);
+    }
+  }
+  if (north - south == points.rows) return;
+  points.read = [=, read = std::move(points.read)](const Box& box, double* x, double* y) {
+    read(box, x, y);
+    for (std::int64_t j = box.lower[0]; j < box.upper[0]; ++j, x += box.shape()[1]) {
+      if (j < south || j >= north) std::fill_n(x, box.shape()[1], NAN);
+    }
+  };
+}
+
 }  // namespace
 
-void set_curvilinear_axes(const CoordinatePair& pair, Stagger stagger, const Coordinates2D& points,
+void set_curvilinear_axes(const CoordinatePair& pair, Stagger stagger, Coordinates2D& points,
                           std::int64_t columns, ModelAxes& axes) {
   if (!points.metres) check_latitudes(pair, points);
   check_has_positions(pair, points);
-  for (const int axis : {1, 0}) check_no_hole(pair, points, axis);
+  end_at_holes(pair, points);
   const CurvilinearGrid& grid = axes.curvilinear.emplace(points, stagger, columns);
   if (grid.first_column() + grid.columns() > columns) {
     pair.x.refuse("u has more columns around the globe than v; give --x and --y");

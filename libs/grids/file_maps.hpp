@@ -10,7 +10,7 @@ namespace bw::grids {
 
 // Sets `curvilinear`, `x`, `y` and `spherical`. `points` are those of the pair, and with a stagger
 // they lie on u's faces. Throws BadInput for what grids.md refuses.
-void set_curvilinear_axes(const CoordinatePair& pair, Stagger stagger, const Coordinates2D& points,
+void set_curvilinear_axes(const CoordinatePair& pair, Stagger stagger, Coordinates2D& points,
                           std::int64_t columns, ModelAxes& axes);
 
 // Whether each column goes around the globe, as in a global grid that is stored as (x, y).

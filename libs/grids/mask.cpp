@@ -7,8 +7,8 @@
 
 #include "grids/file_axes.hpp"
 #include "grids/model_fields.hpp"
-#include "grids/planes.hpp"
 #include "grids/stagger.hpp"
+#include "io/maps/planes.hpp"
 
 namespace bw::grids {
 namespace {

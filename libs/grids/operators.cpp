@@ -2,7 +2,7 @@
 
 #include <blockwork/grids/curvilinear.hpp>
 
-#include "grids/planes.hpp"
+#include "io/maps/planes.hpp"
 
 namespace bw {
 namespace {

@@ -1,6 +1,6 @@
 #include <blockwork/grids/staggering.hpp>
 
-#include "grids/planes.hpp"
+#include "io/maps/planes.hpp"
 
 namespace bw {
 namespace {

@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <blockwork/io/adjacency.hpp>
 #include <blockwork/io/grid_like.hpp>
+#include <blockwork/io/map_layout.hpp>
 #include <cmath>
 #include <set>
 
@@ -217,6 +218,11 @@ Grid grid_like(const Variable& variable, const Resources& resources, const GridC
   Grid grid =
       grid_like(variable.dimensions(), variable.shape(), chunk_boundaries, resources, choices);
   check_halo_fits(variable, grid, grid.ghost);
+  if (fold_within_depth(variable, grid, grid.ghost, choices.fold_is_edge)) {
+    throw BadInput(
+        "swap_ghosts fills no ghost cells beyond this grid's north fold: read a block's cells with "
+        "read_with_halo, or to take the fold for an edge, give `fold_is_edge`");
+  }
   return grid;
 }
 

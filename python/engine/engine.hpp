@@ -47,6 +47,7 @@ void bind_fields(nb::module_& module);
 void bind_grid(nb::module_& module);
 void bind_label(nb::module_& module);
 void bind_label_links(nb::module_& module);
+void bind_map_layout(nb::module_& module);
 void bind_model_grids(nb::module_& module);
 void bind_particles(nb::module_& module);
 void bind_persistence(nb::module_& module);

@@ -135,16 +135,12 @@ void bind_model_grids(nb::module_& module) {
     return to_numpy(bw::faces_to_cells(copy_of(u, lower), copy_of(v, lower), stagger,
                                        box_of(u.shape(0), lower, shape)));
   });
-  nb::class_<bw::Fold>(module, "Fold")
-      .def("last_row", &bw::Fold::last_row)
-      .def("repeats", &bw::Fold::repeats);
   nb::class_<Grid>(module, "CurvilinearGrid")
       .def("__init__", make_grid, nb::arg(), nb::arg(), nb::arg().none(), nb::arg(), nb::arg())
       .def("rows", &Grid::rows)
       .def("columns", &Grid::columns)
       .def("first_column", &Grid::first_column)
       .def("periodic", &Grid::periodic)
-      .def("fold", [](const Grid& self) { return self.fold(); })
       .def("turn",
            [](const Grid& self, const Field& u, const Field& v, const Pair& lower) {
              std::array turned{copy_of(u, lower), copy_of(v, lower)};

@@ -68,6 +68,7 @@ NB_MODULE(_engine, module) {
   engine::bind_fields(module);
   engine::bind_grid(module);
   engine::bind_model_grids(module);
+  engine::bind_map_layout(module);
   auto job = engine::bind_plan(module);
   engine::bind_merges(module, job);
   engine::bind_outputs(module, job);

@@ -120,6 +120,26 @@ def test_land_without_coordinates_does_not_open_the_seam(monkeypatch):
     check_with_the_reference(monkeypatch)
 
 
+@pytest.mark.parametrize("far", [[0], [0, 1], [74, 75], [75], [0, 75]])
+def test_outermost_rows_beyond_a_hole_are_land(far, monkeypatch):
+    """The vortex reaches both ends of the other rows."""
+    sea, near = on_maps(*np.meshgrid(np.arange(0, 12, 0.2), np.arange(76) / 5), point(6, 7.6)), list(range(31, 46))
+    sea.isel(j=sorted(near + far)).to_netcdf("sea.nc")
+    columns = ["cells", "area", "x", "y", "min_w"]
+    alone = census(sea.isel(j=near))[columns]
+    assert len(alone) == 1
+    np.testing.assert_allclose(census("sea.nc", output="eddies.csv")[columns], alone, rtol=1e-6)
+    check_with_the_reference(monkeypatch)
+
+
+@pytest.mark.parametrize("dim, land", [("i", np.s_[:, :3]), ("i", np.s_[15:62, 25:45]), ("j", np.s_[:3])])
+def test_land_without_coordinates_hides_no_hole(dim, land):
+    lon, lat = np.meshgrid(np.arange(0, 12, 0.2), np.arange(76) / 5)
+    lon[land] = lat[land] = -1
+    with pytest.raises(bw.BadInput, match="have a hole before .* 30"):
+        census(on_maps(lon, lat, point(6, 7.6)).drop_isel({dim: range(30, 40)}))
+
+
 def test_a_selection_of_whole_rows_keeps_the_seam():
     def shrink(lon, lat):
         lon *= 0.99

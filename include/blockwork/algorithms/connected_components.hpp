@@ -46,8 +46,12 @@ struct ComponentOptions {
   // axis, every track ends before one: gaps_in_time of io/calendar.hpp finds those.
   std::array<std::vector<std::int64_t>, max_axes> breaks{};
   // Regions also connect across this fold of the last two axes, which needs a connectivity of 1.
-  // Leave out the points that it repeats, or they are counted twice.
+  // Leave the points that it repeats out of your runs, or they are counted twice. bw::label does
+  // that itself, and finds the fold in the files of a Variable whose last axis is periodic.
   std::optional<Fold> fold{};
+  // Keeps bw::label from looking for one. It is off since a region across the fold then counts
+  // twice. Turn it on if the files have only a part of the fold (journal/halos-across-the-fold.md).
+  bool fold_is_edge = false;
 };
 
 inline constexpr std::int64_t no_label = -1;

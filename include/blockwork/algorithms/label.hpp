@@ -77,7 +77,11 @@ class RegionStatistics {
 
 namespace detail {
 
-// Adds the holes and the gaps in time of the field's files, if it has any.
+// The runs without the points that only repeat others across the fold, if there is one.
+std::vector<LabelRun> without_repeats(std::vector<LabelRun> runs, const RunLayout& layout,
+                                      const std::optional<Fold>& fold);
+
+// Adds the holes, the fold and the gaps in time of the field's files, if it has any.
 ComponentOptions with_breaks_of(const Field* field, const Decomposition& decomposition,
                                 ComponentOptions options);
 
@@ -105,11 +109,12 @@ RegionStatistics label_by(Job<State>& job, auto member, const SourceFor<State>& 
     for (std::size_t i = 1; i < sources.size(); ++i)
       values.push_back(sources[i].read(state, block));
     for (const RunLayout& layout : labeller.snapshots_of(block)) {
-      labeller.add_snapshot(std::invoke(member, state), block,
-                            runs_within(values[0], interval, layout),
-                            [&](std::span<const LabelRun> runs, std::uint32_t components) {
-                              return statistics.measure(layout, runs, components, values);
-                            });
+      labeller.add_snapshot(
+          std::invoke(member, state), block,
+          without_repeats(runs_within(values[0], interval, layout), layout, options.fold),
+          [&](std::span<const LabelRun> runs, std::uint32_t components) {
+            return statistics.measure(layout, runs, components, values);
+          });
     }
   };
   const bool reads = std::ranges::any_of(sources, &CellSource<State>::field);
@@ -124,8 +129,8 @@ RegionStatistics label_by(Job<State>& job, auto member, const SourceFor<State>& 
 // Afterwards `member`, which is as in Labeller::declare_rounds, has the results. A Variable or a
 // Field is read by the first step, and no block keeps its cells; name it in Job::load as
 // Rereadable. The tracks of a Variable end at the gaps in its times, and its regions at the holes
-// in its x and y. Throws BadInput if one does not have the grid's shape, and as Labeller and
-// add_holes (io/adjacency.hpp) do.
+// in its x and y. Throws BadInput if one does not have the grid's shape, and as Labeller,
+// add_holes (io/adjacency.hpp) and checked_map_layout (io/map_layout.hpp) do.
 template <class State>
 RegionStatistics label(Job<State>& job, auto member, const SourceFor<State>& field,
                        Interval interval, std::vector<SourceFor<State>> measured = {},

@@ -26,6 +26,10 @@ struct PersistenceOptions {
   // For each axis, the positions at which a cell is no neighbor of the one before it. The holes in
   // the x and y of a Variable need not be given.
   std::array<std::vector<std::int64_t>, max_axes> breaks{};
+  // A tree does not go on across a north fold, so a Variable that has one is refused if its last
+  // axis is periodic. Turn this on to accept it, and to get an extremum on each side of the fold
+  // (journal/halos-across-the-fold.md).
+  bool fold_is_edge = false;
 };
 
 // An extremum. It dies where its region first touches one that has a more extreme cell.
@@ -126,6 +130,10 @@ void persistence_by(Job<State>& job, std::type_identity_t<CellSource<State>> cel
 
 }  // namespace detail
 
+namespace detail {
+void add_breaks_of(const Variable& variable, const Grid& grid, PersistenceOptions& options);
+}
+
 // Declares the steps that compute the merge tree of `cells`. Afterwards `std::invoke(tree, state)`,
 // such as a member `&Tile::tree`, holds the pairs of each block's own extrema.
 //
@@ -138,7 +146,7 @@ void persistence(Job<State>& job, std::type_identity_t<CellSource<State>> cells,
                  PersistenceOptions options = {}) {
   cells.check_fits(job.decomposition());
   if (const Field* field = cells.field(); field != nullptr && field->variable()) {
-    add_holes(options.breaks, *field->variable(), job.decomposition().grid());
+    detail::add_breaks_of(*field->variable(), job.decomposition().grid(), options);
   }
   detail::persistence_by(job, std::move(cells), tree, options);
 }

@@ -20,6 +20,9 @@ struct GridChoices {
   // The dimensions that must not be divided if `blocks` is empty. The blocks may then be larger
   // than affordable_block_cells(). The dimension of the windows must not be among them.
   std::vector<std::string> whole{};
+  // swap_ghosts takes a north fold for an edge, so a periodic variable whose ghosts would reach
+  // across one is refused. Turn this on to accept that (journal/halos-across-the-fold.md).
+  bool fold_is_edge = false;
 };
 
 // How many cells a block may have, if a worker is to have room for a callback's temporary arrays.

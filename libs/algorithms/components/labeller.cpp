@@ -1,5 +1,5 @@
 #include <blockwork/algorithms/label.hpp>
-#include <blockwork/io/adjacency.hpp>
+#include <blockwork/io/map_layout.hpp>
 #include <blockwork/io/series.hpp>
 #include <blockwork/sliding.hpp>
 
@@ -134,12 +134,34 @@ std::vector<Labeller::Exchange> Labeller::exchanges_in(const detail::Plan& plan)
   return sliding.exchanges();
 }
 
+std::vector<LabelRun> detail::without_repeats(std::vector<LabelRun> runs, const RunLayout& layout,
+                                              const std::optional<Fold>& fold) {
+  const int x = layout.box().upper.size() - 1;
+  if (!fold || layout.box().upper[x - 1] <= fold->last_row()) return runs;
+  std::vector<LabelRun> kept;
+  layout.for_each_run(runs, [&](std::size_t index, Coords cell) {
+    if (layout.row_axis() == x && cell[x - 1] < fold->last_row())
+      return kept.push_back(runs[index]);
+    for (std::uint32_t at = runs[index].begin; at < runs[index].end;
+         ++at, ++cell[layout.row_axis()]) {
+      if (fold->repeats(cell[x - 1], cell[x])) continue;
+      if (kept.empty() || kept.back().end != at) kept.push_back({at, at});
+      ++kept.back().end;
+    }
+  });
+  return kept;
+}
+
 ComponentOptions detail::with_breaks_of(const Field* field, const Decomposition& decomposition,
                                         ComponentOptions options) {
   if (field == nullptr || !field->variable()) return options;
   check_field_fits(*field, decomposition);
   const std::optional<int> axis = options.track_axis;
   add_holes(options.breaks, *field->variable(), decomposition.grid(), axis);
+  const MapLayout maps = checked_map_layout(*field->variable(), decomposition.grid(),
+                                            options.fold_is_edge || options.fold);
+  maps.add_holes(options.breaks, decomposition.axes());
+  if (maps.fold) options.fold = maps.fold;
   if (!axis || *axis < 0 || *axis >= field->shape().size()) return options;
   if (const auto gaps = gaps_along(*field->variable(), *axis)) {
     std::ranges::copy(*gaps, std::back_inserter(options.breaks[*axis]));

@@ -11,7 +11,8 @@ void check_fold(const Grid& grid, const Fold& fold, const ComponentOptions& opti
       fold.last_row() >= grid.cells[x - 1] || options.track_axis >= x - 1) {
     throw BadInput("the fold does not fit the last two axes of the grid");
   }
-  if (options.connectivity != 1) throw BadInput("a fold needs a connectivity of 1");
+  if (options.connectivity != 1)
+    throw BadInput("a fold needs a connectivity of 1: give that, or `fold_is_edge`");
 }
 
 void check(const Decomposition& decomposition, const ComponentOptions& options) {

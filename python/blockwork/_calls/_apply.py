@@ -7,6 +7,7 @@ from typing import Any
 
 from .._errors import BadInput
 from .._fingerprint._arguments import library_call
+from .._reading._north_fold import Words
 from ._application import Application
 from ._combining import COMBINATIONS
 from ._depth_check import check_takes, check_tolerance
@@ -19,7 +20,7 @@ def apply(func: Callable[..., Any], *fields: Any, whole: Any = (), depth: int | 
           periodic: Any = (), combine: str | Callable[[Any, Any], Any] | None = None,
           output: str | os.PathLike | None = None, chunks: Mapping[Hashable, int] | None = None,
           blocks: Mapping[str, int] | None = None, kwargs: Mapping[str, Any] | None = None, tolerance: float = 0,
-          **options: Any) -> Any:
+          fold: Words = None, **options: Any) -> Any:
     """Computes `func(*fields)` for fields of any size, a block at a time.
 
     A dimension is divided only on your word: if `blocks` or `depth` names it, if `whole` names others and not it, or if
@@ -44,6 +45,9 @@ def apply(func: Callable[..., Any], *fields: Any, whole: Any = (), depth: int | 
         blocks: how many along some dimensions, at most; the others stay whole.
         kwargs: keywords that every call of `func` is given as they are.
         tolerance: by how much a value of the result may depend on cells beyond `depth`, as that of a Gaussian does.
+        fold: if x is periodic, halos go on across a north fold that the 2-D coordinates show. Say "vector" of a
+            component along x or y, which changes its sign there, and "scalar" of any other field whose attributes do
+            not show that. Give one word for all, a list, or a dict by name. "edge" takes the fold for an edge.
         options: run options, such as `machines=3`.
 
     Returns:
@@ -68,7 +72,7 @@ def apply(func: Callable[..., Any], *fields: Any, whole: Any = (), depth: int | 
     operands = Operands(fields, [dim for named in (blocks, depth) if isinstance(named, Mapping) for dim in named])
     if output is not None:
         operands.fields.check_output(output)
-    division = Division(operands, whole, depth, periodic, blocks, chunks, options)
+    division = Division(operands, whole, depth, periodic, blocks, chunks, fold, options)
     bound: Any = functools.partial(func, **kwargs) if kwargs else func
     return Application(bound, operands, division, combine, tolerance, output).run(
         func=func, depth=depth, periodic=periodic, whole=whole, combine=combine, kwargs=kwargs)

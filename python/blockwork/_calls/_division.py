@@ -28,7 +28,7 @@ class Division:
     """
 
     def __init__(self, operands: Operands, whole: Any, depth: Any, periodic: Any, blocks: Any, chunks: Any,
-                 options: Mapping[str, Any]) -> None:
+                 fold: Any, options: Mapping[str, Any]) -> None:
         self._operands, self.chunks, self.options = operands, chunks, options
         self.run_options = _options.run_options(options)
         fields, whole, periodic = operands.fields, _input.names_in(whole), _input.periodic_names(periodic)
@@ -50,6 +50,7 @@ class Division:
         if operands.depth:
             fields.adjacency.refuse_overlap(operands.periodic)
             fields.adjacency.refuse_holes_among_ghosts(operands.depth)
+        operands.follow_folds(fold, periodic)
         long = [dim for dim, length in fields.sizes.items() if length > 1 and dim not in whole]
         self.free = [dim for dim in long
                      if (self._counts.get(str(dim), 1) > 1 if self._counts else whole or dim in depth)]

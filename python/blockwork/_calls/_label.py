@@ -11,7 +11,6 @@ from .._reading._input import grid_like, periodic_names
 from .._plans._label_step import LabelStep, checked_measure
 from ._library import LibraryCall
 from ._matching import Fields
-from ._north_fold import across_fold
 
 if TYPE_CHECKING:
     import pandas
@@ -45,7 +44,7 @@ def label(field: "xarray.DataArray", above: float | None = None, below: float | 
           periodic: Hashable | Iterable[Hashable] = (), connectivity: int = 1, min_cells: int = 1,
           measure: Mapping[str, "xarray.DataArray"] | None = None, track: Hashable | None = None,
           output: str | os.PathLike | None = None, *, blocks: Mapping[str, int] | None = None,
-          **options: Any) -> "pandas.DataFrame":
+          fold: str | None = None, **options: Any) -> "pandas.DataFrame":
     """Finds and measures the connected regions of the cells with `above < value < below`.
 
     Args:
@@ -54,7 +53,7 @@ def label(field: "xarray.DataArray", above: float | None = None, below: float | 
             except that a field of booleans with neither selects its true cells.
         periodic: the dimensions across whose ends regions connect. They never connect across a hole in the
             coordinate of x or y, and a box that crosses the seam of the longitudes needs no `periodic`.
-            If the last is one, they also connect across a north fold that the field's 2-D coordinates show.
+            If x is one, they also connect across a north fold that the field's 2-D coordinates show.
         connectivity: cells connect if they differ by one along at most this many dimensions, as in
             SciPy's `generate_binary_structure`.
         min_cells: smaller regions are dropped, and their cells get no label.
@@ -65,6 +64,7 @@ def label(field: "xarray.DataArray", above: float | None = None, below: float | 
             five times the median of the (up to nine) steps before it.
         output: a .zarr or .nc path for the int64 variable `label`: each cell's region, or -1.
         blocks: how many blocks along some dimensions. No integer in the result depends on them.
+        fold: "edge" takes a north fold for an edge.
         options: run options, such as `machines=3` or `memory="8G"`.
 
     Returns:
@@ -86,7 +86,6 @@ def label(field: "xarray.DataArray", above: float | None = None, below: float | 
         0   0      1  29.0
         1   2      3  31.0
     """
-    field, fold = across_fold(field, periodic_names(periodic), connectivity, above is not None or below is not None)
     keys = {name: f"measure[{name!r}]" for name in checked_measure(measure)}
     fields = Fields({"field": field} | {key: checked_measure(measure)[name] for name, key in keys.items()},
                     named=[track, *periodic_names(periodic)])

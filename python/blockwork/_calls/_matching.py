@@ -11,8 +11,9 @@ from .._plans import _fields, _sources
 from .._reading import _input, _maps
 from .._writing import _outputs
 from .._writing._attribute_rules import without_storage
+from .._reading._adjacency import Adjacency
 from .._reading._datasets import Variable
-from .._reading._description import Adjacency, surplus_dims
+from .._reading._description import surplus_dims
 from .._reading._dimensions import is_reordered, is_same_coordinate, labels_of, names_of, stored_labels
 from .._errors import BadInput
 from .._reading._packing import has_unmasked_land

@@ -1,6 +1,7 @@
 """The fields of `apply`: reads a box of each with its halo, and makes xarray's objects of that."""
 
 import dataclasses
+import functools
 import itertools
 import math
 from collections.abc import Hashable, Mapping, Sequence
@@ -11,6 +12,7 @@ import numpy as np
 from .._errors import BadInput
 from .._fingerprint._digest import digest_of, without_remarks
 from .._reading._lazy import sharing_reads
+from .._reading._north_fold import Fold, Words
 from .._writing._dataset_output import Box
 from ._dataset_call import UnbroadcastFields, identity_of, is_large_coordinate, is_real, slices_in
 
@@ -40,6 +42,8 @@ class Operands:
         self.depth: dict[Hashable, int] = {}
         self.periodic: list[Hashable] = []
         self.derived: dict[Hashable, Any] = {}
+        self._folds: dict[Key, Fold] = {}  # of the sources whose halos go on across one
+        self._row_sums: dict[Hashable, int] = {}  # the least of those along each dimension
         # As arrays of float64, these would widen a field of float32.
         self._numbers = {number: field for number, field in enumerate(given) if isinstance(field, (int, float))}
         named: dict[str, Any] = {}
@@ -72,16 +76,31 @@ class Operands:
         self.sources |= {(number, name): variable for name, variable in large.items()}
         return self.fields.in_memory(field.coords.to_dataset().drop_vars(list(large)))
 
+    def follow_folds(self, fold: Words, periodic: Sequence[Hashable]) -> None:
+        """Once `depth` is set. The arguments are those of `apply`."""
+        coords = [key for key in self.sources if key[1] in getattr(self._given[key[0]], "coords", ())]
+        data = [(number, name) for number, field in enumerate(self._given)
+                for name in getattr(field, "data_vars", [LONE])]
+        named = {f"{'' if name == LONE else f'{name} of '}field {number + 1}": self.sources[number, name]
+                 for number, name in data}
+        folds = self.fields.adjacency.folds_in_halos(named, fold, periodic, self.depth,
+                                                     [self.sources[key] for key in coords])
+        self._folds = {key: one for key, one in zip(data + coords, folds) if one}
+        for one in self._folds.values():
+            self._row_sums[one.y] = min(one.row_sum, self._row_sums.get(one.y, one.row_sum))
+
     def identity(self) -> str:
         """What the function sees besides the cells of the sources, and besides what the call's arguments show."""
         return digest_of([*(identity_of(frame.variables) for frame in self.frames),
-                          *((key, without_remarks(one.attrs)) for key, one in self.sources.items())])
+                          *((key, without_remarks(one.attrs), repr(self._folds.get(key)))
+                            for key, one in self.sources.items())])
 
     def with_halo(self, box: Box) -> Box:
-        """It ends at the edges of the grid."""
+        """It ends at the edges of the grid. Beyond a fold, all rows come again."""
+        ends = self.sizes | {dim: row_sum + 1 for dim, row_sum in self._row_sums.items()}
         wide = {dim: range(along.start - self.depth.get(dim, 0), along.stop + self.depth.get(dim, 0))
                 for dim, along in box.items()}
-        return {dim: along if dim in self.periodic else range(max(along.start, 0), min(along.stop, self.sizes[dim]))
+        return {dim: along if dim in self.periodic else range(max(along.start, 0), min(along.stop, ends[dim]))
                 for dim, along in wide.items()}
 
     def read(self, box: Box) -> Cutout:
@@ -93,7 +112,11 @@ class Operands:
 
     def read_one(self, key: Key, box: Box) -> np.ndarray:
         source = self.sources[key]
-        ranges = _ranges_of(source, box)
+        read, ranges = functools.partial(self._read_around, source), _ranges_of(source, box)
+        return self._folds[key].read(read, source.dims, ranges) if key in self._folds else read(ranges)
+
+    def _read_around(self, source: Any, ranges: list[range]) -> np.ndarray:
+        """A range that leaves the grid wraps around."""
         if all(along.start >= 0 and along.stop <= length for along, length in zip(ranges, source.shape)):
             return self.fields.read(source, ranges)
         images = list(itertools.product(*map(self._images, source.dims, ranges)))
@@ -116,7 +139,7 @@ class Operands:
     def _images(self, dim: Hashable, along: range) -> list[tuple[range, slice]]:
         """For each time that `along` wraps around: the cells of the grid, and their place in `along`."""
         length = self.sizes[dim]
-        shifts = range(along.start // length * length, along.stop, length) if dim in self.periodic else [0]
+        shifts = range(along.start // length * length, along.stop, length)
         return [(cells, slice(cells.start + shift - along.start, cells.stop + shift - along.start)) for shift in shifts
                 for cells in [range(max(along.start - shift, 0), min(along.stop - shift, length))]]
 
@@ -150,8 +173,16 @@ class Operands:
     def _frame_in(self, frame: Any, box: Box, labels: str) -> Any:
         wrapped = {dim: np.array(along) for dim, along in box.items()
                    if dim in frame.dims and (along.start < 0 or along.stop > self.sizes[dim])}
-        cut = frame.isel({dim: wrapped[dim] % self.sizes[dim] if dim in wrapped else slice(along.start, along.stop)
-                          for dim, along in box.items() if dim in frame.dims}).copy(deep=True)
+        folded = {dim: wrapped.pop(dim) for dim in self._row_sums if dim in wrapped}
+        picks: dict[Hashable, Any] = {dim: slice(along.start, along.stop) for dim, along in box.items()}
+        picks |= {dim: positions % self.sizes[dim] for dim, positions in wrapped.items()}
+        picks |= {dim: np.where(rows < self.sizes[dim], rows, self._row_sums[dim] - rows)
+                  for dim, rows in folded.items()}
+        cut = frame.isel(picks, missing_dims="ignore").copy(deep=True)
+        for dim, rows in folded.items():
+            for name in {dim, self.fields.adjacency.axes[dim].coordinate}.intersection(frame.variables):
+                if frame[name].dtype.kind in "iuf":
+                    cut = cut.assign_coords({name: (dim, _continued(frame[name].values, rows), frame[name].attrs)})
         for dim, positions in wrapped.items() if labels != "own" else ():
             for name in {dim, self.fields.adjacency.axes[dim].coordinate}.intersection(frame.variables):
                 if (period := _period_of(frame[name].values)) is not None:
@@ -175,6 +206,13 @@ class Operands:
 
 def _ranges_of(source: Any, box: Box) -> list[range]:
     return [box.get(dim, range(length)) for dim, length in zip(source.dims, source.shape)]
+
+
+def _continued(labels: np.ndarray, positions: np.ndarray) -> np.ndarray:
+    """Past their end they go on by their last step."""
+    labels = labels.astype("i8") if labels.dtype.kind in "iu" else labels
+    inside = np.minimum(positions, len(labels) - 1)
+    return labels[inside] + ((positions - inside) * (labels[-1] - labels[-2])).astype(labels.dtype)
 
 
 def _period_of(labels: np.ndarray) -> Any:

@@ -19,6 +19,7 @@ from . import _depth_check, _pieces
 from .._fingerprint._arguments import library_call
 from .._plans._block import Block
 from .._reading._dimensions import Dimensions
+from .._reading._north_fold import Words
 from .._errors import BadInput, warn
 from ._library import LibraryCall
 from ._long_records import cuts_of
@@ -81,7 +82,7 @@ def _fill_of(name: str, dtype: np.dtype, fill: Any, has_edges: bool) -> Any:
 def map_overlap(func: Callable[..., np.ndarray], *fields: "xarray.DataArray", depth: int | Mapping[Hashable, int],
                 periodic: Any = (), fill: float | str = np.nan, output: str | os.PathLike,
                 blocks: Mapping[str, int] | None = None, tolerance: float = 0, dtype: Any = None,
-                **options: Any) -> "xarray.DataArray":
+                fold: Words = None, **options: Any) -> "xarray.DataArray":
     """Applies a stencil or a filter to fields of any size, a block at a time.
 
     Args:
@@ -103,6 +104,9 @@ def map_overlap(func: Callable[..., np.ndarray], *fields: "xarray.DataArray", de
             By default those that `depth` names may be divided.
         tolerance: by how much a value of the result may depend on cells beyond `depth`, as that of a Gaussian does.
         dtype: the type of the output, such as "float32" for a function that computes in float64. Floats are rounded.
+        fold: if x is periodic, halos go on across a north fold that the 2-D coordinates show. Say "vector" of a
+            component along x or y, which changes its sign there, and "scalar" of any other field whose attributes do
+            not show that. Give one word for all, a list, or a dict by name. "edge" takes the fold for an edge.
         options: run options, such as `machines=3`.
 
     Returns:
@@ -133,8 +137,9 @@ def map_overlap(func: Callable[..., np.ndarray], *fields: "xarray.DataArray", de
     whole = [] if blocks else [dim for dim in inputs.dims if dim not in depth and inputs.sizes[dim] > 1]
     with_halos = [dim for dim, width in zip(inputs.dims, depths) if width > 0]
     inputs.adjacency.refuse_overlap(_input.periodic_names(periodic))
+    folds = inputs.adjacency.folds_in_halos(inputs, fold, _input.periodic_names(periodic), with_halos)
     periodic = wrapping = inputs.adjacency.periodic(_input.periodic_names(periodic), with_halos)
-    holes = [inputs.adjacency.axes[dim].holes if dim in with_halos else [] for dim in inputs.dims]
+    holes = inputs.adjacency.holes(dim if dim in with_halos else None for dim in inputs.dims)
     has_edges = any(holes) or any(dim not in wrapping for dim in with_halos)
     dtypes = {name: _sources.type_of(field) for name, field in inputs.items()}
     fills = {name: 0 if reflects else _fill_of(name, dtype, fill, has_edges) for name, dtype in dtypes.items()}
@@ -150,7 +155,7 @@ def map_overlap(func: Callable[..., np.ndarray], *fields: "xarray.DataArray", de
         grid["windows"] = 1
     call = LibraryCall("map_overlap", inputs, windows=windows, options=options, grid=grid | {"ghost": 0})
     call.job.record_settings(func=func, depth=depth, fill=fill, periodic=periodic)
-    call.job._identity.append(repr(holes))
+    call.job._identity.append(repr((holes, folds)))
     readers = [_reader(call.inputs[name], dtypes[name], fills[name]) for name in inputs]
     cells, dims = inputs.shape, inputs.dims  # not the job, of which the fingerprint would take in all
 
@@ -168,12 +173,16 @@ def map_overlap(func: Callable[..., np.ndarray], *fields: "xarray.DataArray", de
         [axis for axis, dim in enumerate(dims) if dim in depth or dim in (blocks or ())], tolerance)
 
     def result_of(lent: Any, box: _depth_check.Box, limits: list[_pieces.Limits]) -> np.ndarray:
-        def read_anew(wide: _depth_check.Box) -> list[np.ndarray]:
-            lower, upper = [along.start for along in wide], [along.stop for along in wide]
-            arrays = [reader(lent, lower, upper) for reader in readers]
+        def read_to_edges(reader: Callable[..., np.ndarray], own_fill: Any, wide: _depth_check.Box) -> np.ndarray:
+            lower = [along.start for along in wide]
+            array = reader(lent, lower, [along.stop for along in wide])
             if reflects:
-                return [_pieces.reflected(limits, one, lower, cells, call.job.grid._periodic_axes) for one in arrays]
-            return [_pieces.filled_beyond(limits, array, lower, own) for array, own in zip(arrays, fills.values())]
+                return _pieces.reflected(limits, array, lower, cells, call.job.grid._periodic_axes)
+            return _pieces.filled_beyond(limits, array, lower, own_fill)
+
+        def read_anew(wide: _depth_check.Box) -> list[np.ndarray]:
+            reads = [functools.partial(read_to_edges, reader, own) for reader, own in zip(readers, fills.values())]
+            return [across.read(one, dims, wide) if across else one(wide) for one, across in zip(reads, folds)]
 
         read = _holding(read_anew, check.with_rims(box) if all(box) else box, depths)
         with_halo = tuple(len(along) + 2 * width for along, width in zip(box, depths))

@@ -16,7 +16,7 @@ if TYPE_CHECKING:
 @library_call
 def persistence(field: Any, of: str = "maxima", min_persistence: float = 0,
                 periodic: Hashable | Iterable[Hashable] = (), *, blocks: Mapping[str, int] | None = None,
-                **options: Any) -> "pandas.DataFrame":
+                fold: str | None = None, **options: Any) -> "pandas.DataFrame":
     """The merge tree of a field: how far each extremum stands out, and into which other it merges.
 
     Lower a threshold from the highest value. A region is born at each maximum, and dies at the saddle
@@ -29,6 +29,7 @@ def persistence(field: Any, of: str = "maxima", min_persistence: float = 0,
         min_persistence: only an extremum with `abs(birth - death)` above this is listed.
         periodic: the dimensions whose first and last cells are neighbors.
         blocks: how many blocks along each dimension. The answer does not depend on it.
+        fold: "edge" takes a north fold for an edge. A tree cannot follow one, so it is otherwise refused.
         options: run options, such as `machines=3`.
 
     Returns:
@@ -48,5 +49,5 @@ def persistence(field: Any, of: str = "maxima", min_persistence: float = 0,
     fields.adjacency.refuse_overlap(periodic_names(periodic))
     periodic = fields.adjacency.periodic(periodic_names(periodic))
     call = LibraryCall("persistence", fields, periodic=periodic, blocks=blocks, options=options)
-    pairs = declare(call.job, call.sources["field"], of, min_persistence, fields.adjacency)
+    pairs = declare(call.job, call.sources["field"], of, min_persistence, fields.adjacency, fold)
     return call.run().get(pairs)

@@ -2,13 +2,13 @@
 
 import collections
 import os
-from collections.abc import Callable, Hashable, Mapping
+from collections.abc import Callable, Hashable, Mapping, Sequence
 from typing import Any
 
 from .._writing import _outputs
 from . import _particle_step, _persistence_step
 from ._block import Answer
-from .._reading._description import Adjacency
+from .._reading._adjacency import Adjacency
 from .._reading._dimensions import names_of
 from .._errors import BadInput
 from ._grid import Grid
@@ -20,19 +20,22 @@ class AlgorithmSteps:
 
     grid: Grid
     _open_scopes: list
+    _loaded: list[Any]
+    _inputs: Sequence[Any]
     _field_paths: set[str]
     _source: Callable[..., Any]
     _check_may_write_field: Callable[..., None]
 
     def _adjacency(self, cells: Any) -> Adjacency:
         known = self.grid._dimensions
-        return Adjacency(one for one in (cells, *known.with_coordinates()) if names_of(one) and known.spans(one))
+        return Adjacency(one for one in (cells, *known.with_coordinates(), *self._loaded, *self._inputs)
+                         if names_of(one) and hasattr(one, "shape") and known.spans(one))
 
     def label(self, cells: Any = None, above: float | None = None, below: float | None = None, *,
               connectivity: int = 1, min_cells: int = 1, measure: Mapping[str, Any] | None = None,
               track: int | Hashable | None = None, output: str | os.PathLike | None = None,
               receive_labels: Callable[..., Any] | None = None,
-              receive_regions: Callable[..., Any] | None = None) -> Answer | None:
+              receive_regions: Callable[..., Any] | None = None, fold: str | None = None) -> Answer | None:
         """The steps of `bw.label`, which describes the other arguments, on this job's grid and seams.
 
         With windows, they stand inside `each_window`, and `track` is the windows' dimension.
@@ -76,7 +79,8 @@ class AlgorithmSteps:
                          above=above, below=below, connectivity=connectivity, min_cells=min_cells,
                          track_axis=None if track is None else self.grid.axis_numbers([track])[0],
                          keep_labels=keep_labels, type_found=lambda: types_found[0],
-                         dated=[cells, *self.grid._dimensions.with_coordinates()], adjacency=self._adjacency(cells))
+                         dated=[cells, *self.grid._dimensions.with_coordinates()], adjacency=self._adjacency(cells),
+                         fold=fold)
         if keep_labels:
             step.use_labels(file, receive_labels)
         if output is not None:
@@ -86,12 +90,13 @@ class AlgorithmSteps:
         step.receive_regions(receive_regions)
         return None
 
-    def persistence(self, cells: Any, of: str = "maxima", min_persistence: float = 0) -> Answer:
+    def persistence(self, cells: Any, of: str = "maxima", min_persistence: float = 0, *,
+                    fold: str | None = None) -> Answer:
         """The steps of `bw.persistence`, for a variable or for an array in the state.
 
         Args:
             cells: a variable, the name of an array in the state, or a function of the state.
-            of, min_persistence: as for `bw.persistence`. The job's grid says which axes are periodic.
+            of, min_persistence, fold: as for `bw.persistence`. The job's grid says which axes are periodic.
 
         Returns:
             What `Result.get` takes to give the DataFrame.
@@ -105,7 +110,7 @@ class AlgorithmSteps:
             [1, 3]
         """
         return _persistence_step.declare(self, self._source(cells), of, min_persistence,
-                                         self._adjacency(cells))
+                                         self._adjacency(cells), fold)
 
     def advect(self, u: Any, v: Any, x: Any, y: Any, *, step: Any, start: Any = None, end: Any = None,
                duration: Any = None, record_every: int | None = None, sphere: bool | None = None) -> Answer:

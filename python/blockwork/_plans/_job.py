@@ -14,11 +14,11 @@ from .._launching import _node, _notebook, _options, _recipes
 from .._reading import _input
 from .._workers import _forking, _pickling, _state
 from .._writing._outputs import Table
-from . import _fields, _ghosts, _merging, _sources
+from . import _fields, _fold_swap, _ghosts, _merging, _sources
 from ._algorithm_steps import AlgorithmSteps
 from .._fingerprint._arguments import describes_its_steps
 from ._block import Answer, Merged, Outbox, PlanContext, RoutedOutbox, takes_block, with_block
-from .._reading._description import Adjacency
+from .._reading._adjacency import Adjacency
 from .._fingerprint._code import is_analysts_code
 from .._fingerprint._digest import Digest, as_input, digest_of
 from .._fingerprint._orders import Orders
@@ -26,6 +26,7 @@ from .._reading._dimensions import joined_lessons, names_of
 from .._errors import BadInput, warn
 from ._grid import Grid, Neighbors, Windows, neighbors_named
 from .._reading._job_input import JobInput, LastCheck
+from .._reading._north_fold import Words
 from ._output_steps import OutputSteps
 from .._workers._random import Generators, may_draw
 from ._result import Result, printable
@@ -36,6 +37,7 @@ from .._fingerprint._variables import Variables
 
 T = TypeVar("T")
 Callback = TypeVar("Callback", bound=Callable[..., Any])
+_KEEP_THE_STATE = {"add_to_fingerprint", "every", "merge", "order", "repeat", "repeat_while", "swap_ghosts", "when"}
 
 
 @describes_its_steps
@@ -239,17 +241,26 @@ class Job(StatisticsSteps, OutputSteps, AlgorithmSteps, SlidingSteps):
         self._plan.read(lambda state, lent: new_or(state, call(lent, state)))
         return work
 
-    def swap_ghosts(self, *fields: _fields.Field, neighbors: Neighbors = "all") -> None:
+    def swap_ghosts(self, *fields: _fields.Field, neighbors: Neighbors = "all", fold: Words = None) -> None:
         """One round that fills the ghost cells of arrays, in place, from the blocks that own them.
 
         Each field is the name of an attribute or key of the state, or a function that finds the
         array in it. With none, the state is the array. Its shape starts with `block.ghost_shape`.
         Ghost cells outside the grid are left as they are, and with "faces" so are the corners.
+
+        If x is periodic, and the job's variable has 2-D coordinates that show a north fold, one more round fills the
+        ghosts beyond that. `fold` is as for `bw.map_overlap`. Only the state that `load` made can do without it.
         """
         if not any(self.grid.ghost):
             raise BadInput("the grid has no ghost cells to swap: give bw.Job(..., ghost=1)")
         finders = list(map(self._finder, fields))
-        self._plan.swap_ghosts(_ghosts.ghost_arrays(finders, self.grid), neighbors_named(neighbors))
+        arrays_of = _ghosts.ghost_arrays(finders, self.grid)
+        is_as_loaded = not fields and [name for name, _ in self._calls if name not in _KEEP_THE_STATE] == ["load"]
+        across = _fold_swap.needed(self.grid, self._adjacency(None), fields, fold, self._loaded * is_as_loaded)
+        self._plan.swap_ghosts(arrays_of, neighbors_named(neighbors))
+        if across:
+            self._identity.append(repr(across))
+            _fold_swap.FoldSwap(self.grid, across, neighbors == "all", arrays_of).declare(self._plan)
 
     def exchange(self, links: _engine.Links, send: Callable[..., None],
                  receive: Callable[..., Any]) -> None:

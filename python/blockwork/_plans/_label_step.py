@@ -10,8 +10,9 @@ import numpy as np
 from .. import _engine
 from . import _sources
 from ._block import Answer
-from .._reading._description import Adjacency
+from .._reading._adjacency import Adjacency
 from .._errors import BadInput, warn
+from .._reading._north_fold import AS_EDGE, is_edge
 from .._reading._time_gaps import gaps_along
 
 if TYPE_CHECKING:
@@ -66,18 +67,32 @@ def _column_names(dims: Sequence[Hashable], measure: Mapping[str, Any], is_track
     return names
 
 
+def _fold_to_follow(adjacency: Adjacency, grid: Any, track_axis: int | None, connectivity: int) -> Any:
+    """The engine's Fold, or None."""
+    axes = list(range(len(grid.cells)))
+    if (fold := adjacency.fold_on_grid(grid, set(axes) - {track_axis})) is None:
+        return None
+    if grid.axis_numbers([fold.y, fold.x]) != axes[-2:]:
+        raise BadInput("regions connect across the north fold only in the last two dimensions: call "
+                       f".transpose(..., {fold.y!r}, {fold.x!r}) on the field; or {AS_EDGE}")
+    if connectivity != 1:
+        raise BadInput(f"regions connect across the north fold only with connectivity=1: give that; or {AS_EDGE}")
+    return fold.in_engine
+
+
 class LabelStep:
     """Making one declares the labelling. Its methods declare what is done with the results.
 
     `cells` is what the analyst gave, and `source` and `measured` are the engine's sources.
     `type_found()` gives the type of the array that `source` last found in a state. Tracks end at the gaps in the times
-    of the first of `dated` that has any. Nothing connects across the holes of `adjacency`.
+    of the first of `dated` that has any. Nothing connects across the holes of `adjacency`, and regions go on
+    across its north fold unless `fold` is "edge".
     """
 
     def __init__(self, job: Any, cells: Any, source: Any, measured: Mapping[str, Any], *, above: Any,
                  below: Any, connectivity: int, min_cells: int, track_axis: int | None, keep_labels: bool,
                  type_found: Callable[[], np.dtype] | None = None, dated: Sequence[Any] = (),
-                 adjacency: Adjacency, fold: Any = None) -> None:
+                 adjacency: Adjacency, fold: str | None) -> None:
         if above is None and below is None:
             if not hasattr(cells, "dtype"):
                 raise BadInput("an array in the state needs `above` or `below`: for a mask, give above=0")
@@ -102,9 +117,10 @@ class LabelStep:
         breaks = adjacency.breaks(job.grid, but=None if track_axis is None else dims[track_axis])
         if track_axis is not None:
             breaks[track_axis] = gaps_along(dated, dims[track_axis], job.grid._dimensions._cells[track_axis])
+        across = None if is_edge(fold) else _fold_to_follow(adjacency, job.grid, track_axis, connectivity)
         job._identity.append(repr(self._names))  # in the order of the measures
         self._step = _engine.LabelStep(job._plan, source, lambda: bounds_for(type_found() if dtype is None else dtype),
-                                       list(measured.values()), *settings[2:], breaks, fold)
+                                       list(measured.values()), *settings[2:], breaks, across)
 
     def use_labels(self, output: Any, receive: Callable | None = None) -> None:
         """Writes the labels to the engine's field `output`, or calls `receive(state, labels)`, or both."""

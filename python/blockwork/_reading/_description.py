@@ -10,7 +10,6 @@ import numpy as np
 from .. import _engine
 from ._datasets import Variable
 from ._dimensions import names_of
-from .._errors import BadInput
 
 Role = _engine.AxisRole
 
@@ -75,11 +74,6 @@ class Axis:
     def holes(self) -> list[int]:
         return self.layout.holes if self.layout else []
 
-    @property
-    def crosses_seam(self) -> bool:
-        """Whether it is a box whose two halves lie at its ends, as after sorting."""
-        return bool(self.layout and self.layout.first)
-
 
 def _read(field: Any, axis: int, name: Any) -> np.ndarray | None:
     if not isinstance(field, Variable):
@@ -118,53 +112,3 @@ def surplus_dims(sizes: Mapping[Hashable, int], coords: Mapping[Hashable, Any]) 
     """Those of length 1 to leave out, so that no more than four remain."""
     own, *others = _headers(sizes, sizes.values(), coords)
     return [list(sizes)[axis] for axis in own.surplus_axes([own, *others])]
-
-
-class Adjacency:
-    """Which cells of some matching fields lie next to each other. Each axis is that of the first that locates it."""
-
-    def __init__(self, fields: Iterable[Any]) -> None:
-        self.axes: dict[Hashable, Axis] = {}
-        for field in fields:
-            for dim, axis in describe(field).items():
-                if dim not in self.axes or (self.axes[dim].coordinate is None and axis.coordinate is not None):
-                    self.axes[dim] = axis
-
-    def periodic(self, named: Iterable[Hashable], among: Iterable[Hashable] | None = None) -> list[Hashable]:
-        """The dimensions that are named, and any whose ends meet in the middle of a box."""
-        named = list(named)
-        return named + [dim for dim in (self.axes if among is None else among)
-                        if dim not in named and self.axes[dim].crosses_seam]
-
-    def holes(self, dims: Iterable[Hashable]) -> list[list[int]]:
-        """For each dimension, the positions at which a cell is no neighbor of the one before it."""
-        return [self.axes[dim].holes if dim in self.axes else [] for dim in dims]
-
-    def refuse_overlap(self, periodic: Iterable[Hashable]) -> None:
-        for axis in (self.axes[dim] for dim in periodic if dim in self.axes):
-            if axis.layout and (repeated := axis.layout.repeated):
-                raise BadInput(f"{axis.dim} goes beyond one turn, so its last {repeated} of {axis.length} cells repeat "
-                               f"the first and it cannot be periodic: leave them out with .isel({axis.dim}=slice(0, "
-                               f"{axis.length - repeated}))")
-
-    def breaks(self, grid: Any, but: Hashable | None = None) -> list[list[int]]:
-        """The holes along four axes, for an algorithm that connects cells along all the grid's dimensions `but` one."""
-        dims = list(grid._dimensions.names())
-        for dim, axis in self.axes.items():
-            if dim in dims and dim != but and axis.crosses_seam and dims.index(dim) not in grid._periodic_axes:
-                raise BadInput(f"{dim} has the halves of a box at its two ends, which are neighbors: give the job "
-                               f"periodic={dim!r}")
-            if axis.role in (Role.tiles, Role.other) and axis.length > 1 and dim != but:
-                parts = "tiles" if axis.role == Role.tiles else "separate fields"
-                raise BadInput(f"{dim} counts {parts}, so cells that follow each other along it are no neighbors: "
-                               f"select one with .isel({dim}=0), or if they are neighbors, rename the dimension")
-        return (self.holes(dims) + [[]] * 4)[:4]
-
-    def refuse_holes_among_ghosts(self, ghost: Mapping[Hashable, int]) -> None:
-        for axis in (self.axes[dim] for dim, width in ghost.items() if width > 0 and dim in self.axes):
-            if axis.holes:
-                remedy = (f"bring its halves together with xarray's .roll({axis.dim}={-axis.layout.first}, "
-                          "roll_coords=True)" if axis.crosses_seam and len(axis.holes) == 1
-                          else f"take one side at a time, as with .isel({axis.dim}=slice(0, {axis.holes[0]}))")
-                raise BadInput(f"{axis.dim} has a hole before its cell {axis.holes[0]}, and ghost cells would reach "
-                               f"across it: {remedy}")

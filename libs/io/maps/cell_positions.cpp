@@ -1,7 +1,7 @@
-#include "grids/cell_positions.hpp"
+#include "io/maps/cell_positions.hpp"
 
-#include "grids/north_fold.hpp"
-#include "grids/planes.hpp"
+#include "io/maps/north_fold.hpp"
+#include "io/maps/planes.hpp"
 
 namespace bw::grids {
 namespace {

@@ -4,7 +4,7 @@
 #include <blockwork/grids/curvilinear.hpp>
 #include <numbers>
 
-#include "grids/planes.hpp"
+#include "io/maps/planes.hpp"
 
 namespace bw {
 namespace {

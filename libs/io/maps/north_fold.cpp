@@ -1,8 +1,8 @@
-#include "grids/north_fold.hpp"
+#include "io/maps/north_fold.hpp"
 
 #include <set>
 
-#include "grids/cell_positions.hpp"
+#include "io/maps/cell_positions.hpp"
 
 namespace bw::grids {
 namespace {

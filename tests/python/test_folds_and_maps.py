@@ -1,0 +1,179 @@
+"""Halos, ghosts and regions follow the north fold, the seam and the holes that a field's 2-D coordinates show."""
+
+import functools
+
+import blockwork as bw
+import numpy as np
+import pytest
+import xarray as xr
+from test_census_axes import EAST, NORTH
+from test_census_geometry import grid_fields, in_a_folder_of_its_own  # noqa: F401
+
+ROWS, COLUMNS, DEPTH = 12, 48, 2
+AROUND = dict(periodic="x", blocks={"y": 3, "x": 5}, processes=2)
+HALO = AROUND | dict(depth={"time": 0, "y": DEPTH, "x": DEPTH})
+POINTS = {"t": (0, 0), "u": (0.5, 0), "v": (0, 0.5)}
+
+
+def arctic(kind, name="t", margin=0):
+    """A scalar, or its difference along x or y at the points of u or v. The grid's formula holds in any margin."""
+    grid = grid_fields.Tripolar(**grid_fields.FOLDS[kind] | dict(rows=ROWS, around=COLUMNS, halo=0))
+    j, i = np.mgrid[-margin:ROWS + margin, -margin:COLUMNS + margin]
+    di, dj = POINTS[name]
+    p, cells = grid.at(i + di, j + dj), grid.at(i, j) @ [1, 2, 3]
+    cells = cells if name == "t" else grid.at(i + 2 * di, j + 2 * dj) @ [1, 2, 3] - cells
+    maps = {"lon": (("y", "x"), np.degrees(np.arctan2(p[..., 1], p[..., 0])), EAST),
+            "lat": (("y", "x"), np.degrees(np.arcsin(p[..., 2])), NORTH)}
+    return xr.DataArray(np.where(j < 0, np.nan, [cells, 2 * cells]), maps, ("time", "y", "x"), name,
+                        {"units": "degC" if name == "t" else "m s-1"})
+
+
+def stencil(*arrays):
+    """It is lopsided, so that a halo which is mirrored or shifted shows."""
+    return sum(weight * (np.roll(cells, (-2, 1), (1, 2)) + 3 * np.roll(cells, (-1, -2), (1, 2)))
+               for weight, cells in enumerate(map(np.asarray, arrays), 1))
+
+
+def truth(kind, names):
+    return stencil(*(arctic(kind, name, DEPTH) for name in names))[:, DEPTH:-DEPTH, DEPTH:-DEPTH]
+
+
+def by_map_overlap(*fields, **keywords):
+    return bw.map_overlap(stencil, *fields, output="out.zarr", **HALO | keywords).values
+
+
+def by_apply(*fields, **keywords):
+    return bw.apply(lambda *blocks: blocks[0].copy(data=stencil(*blocks)), *fields, **HALO | keywords).values
+
+
+def by_swap_ghosts(field, **keywords):
+    job = bw.Job.like(field, ghost={"y": DEPTH, "x": DEPTH}, **AROUND | dict(blocks={"y": 12, "x": 5}))
+    job.load(field)
+    job.swap_ghosts(**keywords)
+    job.write_field("out.zarr", result=lambda tile, block: stencil(tile)[block.interior])
+    job.run()
+    return bw.open("out.zarr", "result").values
+
+
+CALLS = [by_map_overlap, by_apply, by_swap_ghosts]
+assert_close = functools.partial(np.testing.assert_allclose, rtol=0, atol=1e-12)
+
+
+@pytest.mark.parametrize("kind", ["nemo-t", "nemo-f", "mom", "pop"])
+@pytest.mark.parametrize("call", CALLS)
+def test_a_scalar_goes_on_across_the_fold(call, kind):
+    assert_close(call(arctic(kind)), truth(kind, "t"))
+
+
+@pytest.mark.parametrize("call", CALLS)
+def test_so_does_a_variable_of_open_once_its_repeated_columns_are_left_out(call):
+    arctic("nemo-t", margin=1).isel(y=slice(1, -1)).to_netcdf("sea.nc")
+    with pytest.raises(bw.BadInput, match=r"isel\(x=slice\(1, 49\)\)"):
+        call(bw.open("sea.nc", "t"))
+    assert_close(call(bw.open("sea.nc", "t").isel(x=slice(1, 49))), truth("nemo-t", "t"))
+
+
+@pytest.mark.parametrize("call", CALLS)
+def test_what_may_be_a_vector_needs_a_word(call):
+    for field in arctic("mom", "u"), arctic("mom").drop_attrs(deep=False):
+        with pytest.raises(bw.BadInput, match='give fold="vector"'):
+            call(field)
+    assert_close(call(arctic("mom", "u"), fold="vector"), truth("mom", "u"))
+    assert_close(call(field, fold="scalar"), truth("mom", "t"))
+
+
+@pytest.mark.parametrize("call", [by_map_overlap, by_swap_ghosts])
+def test_a_fold_that_cannot_be_followed_can_be_an_edge(call):
+    field = arctic("mom").isel(y=slice(None, None, -1))
+    with pytest.raises(bw.BadInput, match='from south to north.*fold="edge"'):
+        call(field)
+    assert_close(call(field, fold="edge"), call(field.reset_coords(drop=True)))
+
+
+@pytest.mark.parametrize("kind", ["nemo-t", "mom"])
+@pytest.mark.parametrize("call, words", [(by_map_overlap, ["vector", "vector", "scalar"]),
+                                         (by_apply, {"u": "vector", "v": "vector"})])
+def test_staggered_fields_have_their_own_twins(call, words, kind):
+    fields = [arctic(kind, name) for name in "uvt"]
+    assert_close(call(*fields, fold=words), truth(kind, "uvt"))
+    with pytest.raises(bw.BadInput, match="also change the sign of field 3"):
+        call(*fields, fold="vector")
+
+
+def test_the_coordinates_of_a_block_go_on_too():
+    def slope(sea):
+        return (sea.t * sea.lat).differentiate("y")
+
+    sea, wider = (arctic("mom", margin=n).assign_coords(y=np.arange(-n, ROWS + n) / 2).to_dataset() for n in (0, 1))
+    assert_close(bw.apply(slope, sea, depth={"y": 1}, **AROUND)[:, 1:], slope(wider)[:, 2:-1, 1:-1])
+
+
+def test_of_two_pairs_of_maps_the_named_one_counts():
+    u = arctic("mom", "u")
+    field = arctic("mom").assign_coords(alon=u.lon.variable, alat=u.lat.variable)
+    with pytest.raises(bw.BadInput, match="alon and lon give the north fold different places"):
+        bw.label(field, above=0, **AROUND)
+    field.encoding["coordinates"] = "lon lat"
+    assert_close(by_apply(field), truth("mom", "t"))
+
+
+@pytest.mark.parametrize("neighbors", ["all", "faces"])
+def test_several_arrays_are_swapped_in_windows(neighbors):
+    field, wider = arctic("pop"), arctic("pop", margin=1).values
+    job = bw.Job.like(field, ghost={"y": 1, "x": 1}, windows=bw.Windows("time"),
+                      **AROUND | dict(blocks={"time": 2, "y": 2, "x": 3}))
+    job.load(dict)
+    with job.each_window():
+        job.read(lambda state, block: {"a": block.read(field), "b": block.read(field)})
+        with pytest.raises(bw.BadInput, match="array 1 of swap_ghosts"):
+            job.swap_ghosts("a", "b")
+        job.swap_ghosts("a", "b", neighbors=neighbors, fold={"a": "scalar", "b": "vector"})
+
+        @job.each
+        def check(state, block):
+            time, rows, columns = block.bounds
+            meant = wider[time, rows.stop + 1, columns.start:columns.stop + 2].copy()
+            meant[:, [0, -1]] *= neighbors == "all"
+            assert_close([state["a"][:, -1], state["b"][:, -1]], [meant, -meant if rows.stop == ROWS else meant])
+
+    job.run()
+
+
+@pytest.mark.parametrize("kind", ["nemo-t", "mom"])
+def test_a_region_across_the_fold_is_one_however_it_is_given(kind):
+    field = arctic(kind)[0]
+    patch = field.copy(data=((abs(field.lon) < 50) & (abs(field.lat - 78) < 7)).astype(float))
+    places = np.unique(np.round([one.values[patch > 0] for one in (patch.lon, patch.lat)], 6), axis=1)
+    patch.to_netcdf("sea.nc")
+    job = bw.Job.like(patch, **AROUND | dict(blocks={"y": 2, "x": 48}))
+    job.load(patch)
+    regions = job.label(above=0)
+    for table in job.run().get(regions), bw.label(bw.open("sea.nc", "t"), above=0, **AROUND):
+        assert table.cells.tolist() == [places.shape[1]]
+    assert len(bw.label(patch, above=0, fold="edge", **AROUND)) == 2
+    with pytest.raises(bw.BadInput, match=r"transpose\(..., 'y', 'x'\)"):
+        bw.label(patch.T, above=0, **AROUND)
+
+
+def test_a_merge_tree_says_that_it_cannot_follow_the_fold():
+    field = arctic("mom")[0]
+    with pytest.raises(bw.BadInput, match='fold="edge"'):
+        bw.persistence(field, **AROUND)
+    assert bw.persistence(field, fold="edge", **AROUND).equals(bw.persistence(field.reset_coords(drop=True), **AROUND))
+
+
+def box_across_the_seam():
+    lon, lat = np.meshgrid(np.arange(0., 360, 3), np.arange(0., 36, 3))
+    globe = xr.DataArray(np.ones(lon.shape), {"lon": (("y", "x"), lon, EAST), "lat": (("y", "x"), lat, NORTH)},
+                         ("y", "x"))
+    return globe.where((globe.lon < 30) | (globe.lon >= 330), drop=True)
+
+
+def test_a_box_that_was_cut_by_its_maps_is_joined_at_the_seam_and_not_at_the_hole():
+    box = box_across_the_seam()
+    box[:, 2:8] = box[:, 12:18] = 0
+    assert bw.label(box, above=0, processes=1).cells.tolist() == [48, 24, 24]
+    east = bw.map_overlap(lambda lon: np.roll(lon, -1, 1), box.lon, depth={"x": 1}, output="out.zarr", processes=1)
+    assert_close(east, ((box.lon + 3) % 360).where(box.lon != 27))
+    with pytest.raises(bw.BadInput, match=r"hole before its cell 10.*roll\(x=-10"):
+        bw.apply(abs, box, depth=1)
