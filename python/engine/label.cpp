@@ -76,7 +76,8 @@ class LabelStep {
   // `bounds()` gives `above` and `below`, for the type of the cells that `field` has just given.
   LabelStep(Job& job, const Source& field, Callback bounds, std::vector<Source> measured,
             int connectivity, std::int64_t min_cells, std::optional<int> track_axis,
-            bool keep_labels, const Breaks& breaks, std::optional<bw::Fold> fold)
+            bool keep_labels, const Breaks& breaks, std::optional<bw::Fold> fold,
+            std::array<int, 2> fold_axes)
       : labelling_(job),
         statistics_(bw::detail::label_by(job, labelling_, field,
                                          [bounds] { return interval_of(call_back(bounds)); },
@@ -86,7 +87,8 @@ class LabelStep {
                                           .track_axis = track_axis,
                                           .keep_labels = keep_labels,
                                           .breaks = breaks,
-                                          .fold = fold})) {}
+                                          .fold = fold,
+                                          .fold_axes = fold_axes})) {}
 
   // `output` may be null. `receive(state, flat_labels, block)` may be None.
   void use_labels(Job& job, const bw::FieldOutput* output, const nb::object& receive) const {
@@ -154,9 +156,10 @@ void bind_label(nb::module_& module) {
   });
   nb::class_<LabelStep>(module, "LabelStep")
       .def(nb::init<Job&, const Source&, Callback, std::vector<Source>, int, std::int64_t,
-                    std::optional<int>, bool, const Breaks&, std::optional<bw::Fold>>(),
+                    std::optional<int>, bool, const Breaks&, std::optional<bw::Fold>,
+                    std::array<int, 2>>(),
            "job"_a, "field"_a, "bounds"_a, "measured"_a, "connectivity"_a, "min_cells"_a,
-           "track_axis"_a.none(), "keep_labels"_a, "breaks"_a, "fold"_a.none())
+           "track_axis"_a.none(), "keep_labels"_a, "breaks"_a, "fold"_a.none(), "fold_axes"_a)
       .def("use_labels", &LabelStep::use_labels, "job"_a, "output"_a.none(), "receive"_a.none())
       .def("receive_regions", &LabelStep::receive_regions)
       .def("gather_regions", &LabelStep::gather_regions)

@@ -151,8 +151,10 @@ def test_a_region_across_the_fold_is_one_however_it_is_given(kind):
     for table in job.run().get(regions), bw.label(bw.open("sea.nc", "t"), above=0, **AROUND):
         assert table.cells.tolist() == [places.shape[1]]
     assert len(bw.label(patch, above=0, fold="edge", **AROUND)) == 2
-    with pytest.raises(bw.BadInput, match=r"transpose\(..., 'y', 'x'\)"):
-        bw.label(patch.T, above=0, **AROUND)
+    for dims in ("y", "x", "time"), ("x", "time", "y"):
+        turned = patch.expand_dims(time=2).transpose(*dims)
+        assert bw.label(turned, above=0, track="time", **AROUND).cells.tolist() == [places.shape[1]] * 2
+        assert bw.label(turned, above=0, **AROUND).cells.tolist() == [2 * places.shape[1]]
 
 
 def test_a_merge_tree_says_that_it_cannot_follow_the_fold():

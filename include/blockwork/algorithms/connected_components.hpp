@@ -45,13 +45,18 @@ struct ComponentOptions {
   // coordinate has a hole. Nothing connects across a break, not even through a corner. On the track
   // axis, every track ends before one: gaps_in_time of io/calendar.hpp finds those.
   std::array<std::vector<std::int64_t>, max_axes> breaks{};
-  // Regions also connect across this fold of the last two axes, which needs a connectivity of 1.
+  // Regions also connect across this fold, which needs a connectivity of 1.
   // Leave the points that it repeats out of your runs, or they are counted twice. bw::label does
   // that itself, and finds the fold in the files of a Variable whose last axis is periodic.
   std::optional<Fold> fold{};
+  std::array<int, 2> fold_axes{-2, -1};  // its y and x. A negative one counts from the end.
   // Keeps bw::label from looking for one. It is off since a region across the fold then counts
   // twice. Turn it on if the files have only a part of the fold (journal/halos-across-the-fold.md).
   bool fold_is_edge = false;
+
+  std::array<int, 2> fold_axes_among(int axes) const {
+    return {(fold_axes[0] + axes) % axes, (fold_axes[1] + axes) % axes};
+  }
 };
 
 inline constexpr std::int64_t no_label = -1;

@@ -79,7 +79,7 @@ namespace detail {
 
 // The runs without the points that only repeat others across the fold, if there is one.
 std::vector<LabelRun> without_repeats(std::vector<LabelRun> runs, const RunLayout& layout,
-                                      const std::optional<Fold>& fold);
+                                      const ComponentOptions& options);
 
 // Adds the holes, the fold and the gaps in time of the field's files, if it has any.
 ComponentOptions with_breaks_of(const Field* field, const Decomposition& decomposition,
@@ -111,7 +111,7 @@ RegionStatistics label_by(Job<State>& job, auto member, const SourceFor<State>& 
     for (const RunLayout& layout : labeller.snapshots_of(block)) {
       labeller.add_snapshot(
           std::invoke(member, state), block,
-          without_repeats(runs_within(values[0], interval, layout), layout, options.fold),
+          without_repeats(runs_within(values[0], interval, layout), layout, options),
           [&](std::span<const LabelRun> runs, std::uint32_t components) {
             return statistics.measure(layout, runs, components, values);
           });

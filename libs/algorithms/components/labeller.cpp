@@ -135,16 +135,17 @@ std::vector<Labeller::Exchange> Labeller::exchanges_in(const detail::Plan& plan)
 }
 
 std::vector<LabelRun> detail::without_repeats(std::vector<LabelRun> runs, const RunLayout& layout,
-                                              const std::optional<Fold>& fold) {
-  const int x = layout.box().upper.size() - 1;
-  if (!fold || layout.box().upper[x - 1] <= fold->last_row()) return runs;
+                                              const ComponentOptions& options) {
+  const std::optional<Fold>& fold = options.fold;
+  const int y = options.fold_axes_among(layout.box().upper.size())[0];
+  const int x = options.fold_axes_among(layout.box().upper.size())[1];
+  if (!fold || layout.box().upper[y] <= fold->last_row()) return runs;
   std::vector<LabelRun> kept;
   layout.for_each_run(runs, [&](std::size_t index, Coords cell) {
-    if (layout.row_axis() == x && cell[x - 1] < fold->last_row())
-      return kept.push_back(runs[index]);
+    if (layout.row_axis() != y && cell[y] < fold->last_row()) return kept.push_back(runs[index]);
     for (std::uint32_t at = runs[index].begin; at < runs[index].end;
          ++at, ++cell[layout.row_axis()]) {
-      if (fold->repeats(cell[x - 1], cell[x])) continue;
+      if (fold->repeats(cell[y], cell[x])) continue;
       if (kept.empty() || kept.back().end != at) kept.push_back({at, at});
       ++kept.back().end;
     }

@@ -6,10 +6,10 @@ namespace bw::components {
 namespace {
 
 void check_fold(const Grid& grid, const Fold& fold, const ComponentOptions& options) {
-  const int x = grid.cells.size() - 1;
-  if (x < 1 || fold.columns != grid.cells[x] || fold.row_sum < 1 ||
-      fold.last_row() >= grid.cells[x - 1] || options.track_axis >= x - 1) {
-    throw BadInput("the fold does not fit the last two axes of the grid");
+  const auto [y, x] = options.fold_axes_among(grid.cells.size());
+  if (x == y || std::min(x, y) < 0 || fold.columns != grid.cells[x] || fold.row_sum < 1 ||
+      fold.last_row() >= grid.cells[y] || options.track_axis == x || options.track_axis == y) {
+    throw BadInput("the fold does not fit its two axes of the grid");
   }
   if (options.connectivity != 1)
     throw BadInput("a fold needs a connectivity of 1: give that, or `fold_is_edge`");

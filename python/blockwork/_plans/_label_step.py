@@ -67,19 +67,6 @@ def _column_names(dims: Sequence[Hashable], measure: Mapping[str, Any], is_track
     return names
 
 
-def _fold_to_follow(adjacency: Adjacency, grid: Any, track_axis: int | None, connectivity: int) -> Any:
-    """The engine's Fold, or None."""
-    axes = list(range(len(grid.cells)))
-    if (fold := adjacency.fold_on_grid(grid, set(axes) - {track_axis})) is None:
-        return None
-    if grid.axis_numbers([fold.y, fold.x]) != axes[-2:]:
-        raise BadInput("regions connect across the north fold only in the last two dimensions: call "
-                       f".transpose(..., {fold.y!r}, {fold.x!r}) on the field; or {AS_EDGE}")
-    if connectivity != 1:
-        raise BadInput(f"regions connect across the north fold only with connectivity=1: give that; or {AS_EDGE}")
-    return fold.in_engine
-
-
 class LabelStep:
     """Making one declares the labelling. Its methods declare what is done with the results.
 
@@ -117,10 +104,13 @@ class LabelStep:
         breaks = adjacency.breaks(job.grid, but=None if track_axis is None else dims[track_axis])
         if track_axis is not None:
             breaks[track_axis] = gaps_along(dated, dims[track_axis], job.grid._dimensions._cells[track_axis])
-        across = None if is_edge(fold) else _fold_to_follow(adjacency, job.grid, track_axis, connectivity)
+        across = None if is_edge(fold) else adjacency.fold_on_grid(job.grid, set(range(len(dims))) - {track_axis})
+        if across and connectivity != 1:
+            raise BadInput(f"regions connect across the north fold only with connectivity=1: give that; or {AS_EDGE}")
         job._identity.append(repr(self._names))  # in the order of the measures
         self._step = _engine.LabelStep(job._plan, source, lambda: bounds_for(type_found() if dtype is None else dtype),
-                                       list(measured.values()), *settings[2:], breaks, across)
+                                       list(measured.values()), *settings[2:], breaks, across and across.in_engine,
+                                       job.grid.axis_numbers([across.y, across.x]) if across else [-2, -1])
 
     def use_labels(self, output: Any, receive: Callable | None = None) -> None:
         """Writes the labels to the engine's field `output`, or calls `receive(state, labels)`, or both."""
