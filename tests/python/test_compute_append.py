@@ -36,7 +36,7 @@ def stored(output="out.nc", **decoding):
     (record().rename(time="date").swap_dims(date="time"), None),
     (record().where(lambda sst: sst > 12, -999).assign_attrs(missing_value=-999.), None),
     (record(), dict(sst=dict(dtype="i4", scale_factor=np.float32(1e-7), _FillValue=-1))),
-    (record().astype(int) + 2**60, dict(sst=dict(_FillValue=-1))),
+    ((record().astype(int) + 2**60).assign_attrs(_FillValue=-1), None),
     (record(), dict(time=dict(units="days since 1990-01-01", dtype="f8"), lat=dict(dtype="f4")))],
     ids=["cftime", "seconds", "no index", "not decoded", "float32 scale", "large integers", "rounded labels"])
 def test_parts_make_the_file_that_the_whole_would_although_one_is_given_again(field, encoding):
@@ -94,10 +94,10 @@ def test_in_a_bucket(s3, output):
     assert np.array_equal(bw.open(f"s3://bucket/{output}")["sst"][:], record())
 
 
-@pytest.mark.parametrize("dtype, encoding", [("f8", {}), ("u8", {}), ("f4", {"_FillValue": -2**63})])
-def test_a_part_of_another_type_does_not_round_large_integers(tmp_path, dtype, encoding):
+@pytest.mark.parametrize("dtype, attrs", [("f8", {}), ("u8", {}), ("f4", {"_FillValue": -2**63})])
+def test_a_part_of_another_type_does_not_round_large_integers(tmp_path, dtype, attrs):
     def append(part, name):
-        return bw.compute(part, tmp_path / name, append_dim="time", encoding=encoding, processes=1)
+        return bw.compute(part.assign_attrs(attrs), tmp_path / name, append_dim="time", processes=1)
 
     ids = xr.DataArray([2**60 + 1, 2, 3], {"time": range(3)}, name="id")
     append(ids[:1], "large.nc")
@@ -112,7 +112,7 @@ def test_a_part_of_another_type_does_not_round_large_integers(tmp_path, dtype, e
 def test_nor_does_one_of_narrower_integers_beside_a_fill_value():
     ids = xr.DataArray([2**60 + 1, 2], {"time": range(2)}, name="sst")
     for part in ids[:1], ids[1:].astype("i4"):
-        append(part, encoding={"_FillValue": -2**63})
+        append(part if part.dtype == "i4" else part.assign_attrs(_FillValue=-2**63))
     assert stored(mask_and_scale=False).values.tolist() == ids.values.tolist()
 
 

@@ -239,3 +239,44 @@ def test_a_coordinate_may_have_other_chunks_than_its_field():
     field = xr.DataArray(np.eye(4), dims=("y", "x"), name="a").chunk(2)
     field.coords["lat"] = field.variable.chunk(3)
     xr.testing.assert_equal(bw.compute(field, "out.nc", {"y": 1}, **QUICK), field)
+
+
+def test_a_mask_of_undecoded_dates_is_not_read_as_dates(path):
+    days = series([1., 2], units="days since 2000-01-01").a
+    bw.compute((days > 1).assign_attrs(days.attrs), path, **QUICK)
+    check_file(path, {"time": DAYS[:2], "a": [False, True]})
+    bw.map_overlap(lambda cells: cells > 1, days, depth=0, output=path, **QUICK)
+    check_file(path, {"time": DAYS[:2], "result": [False, True]})
+
+
+def test_integers_that_a_new_fill_value_would_round_are_refused(path):
+    with pytest.raises(bw.BadInput, match="xarray would round"):
+        bw.compute(series([2**60 + 1, 2]), path, encoding={"a": {"_FillValue": -1}}, **QUICK)
+
+
+def write_column(path, values, **attrs):
+    job = bw.Job(blocks=1)
+    job.load(lambda: {"a": values})
+    job.write_table(bw.Table(path, {"a": (values.dtype, attrs)}), lambda rows: rows)
+    job.run(**QUICK)
+
+
+def write_cells(path, values, **attrs):
+    job = bw.Job(cells=len(values), blocks=1)
+    job.load(values)
+    job.write_field(path, a=(lambda tile: tile, attrs))
+    job.run(**QUICK)
+
+
+@pytest.mark.parametrize("write", [write_column, write_cells])
+@pytest.mark.parametrize("values, attrs", [(np.uint16([65535]), {}), (np.int16([4]), dict(valid_max=2.5)),
+                                           (np.int16([0]), dict(missing_value=1e20))])
+def test_a_plan_writes_no_number_that_a_reader_would_hide(write, values, attrs):
+    with pytest.raises(bw.BadInput, match="hide from readers|marks a missing"):
+        write("out.nc", values, **attrs)
+    assert not os.path.exists("out.nc")
+
+
+def test_a_missing_date_in_a_table_is_missing_for_every_reader(path):
+    write_column(path, dates := np.array(["NaT", "2001-01-01T00:00:00.000001"], "M8[us]"))
+    check_file(path, {"a": dates})

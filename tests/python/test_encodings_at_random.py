@@ -64,7 +64,7 @@ def test_the_other_calls(seed):
     given, cells = case.given, case.meant["a"]
     field = given.a.astype(float) if cells.dtype.kind in "iu" and cells.itemsize == 8 else given.a
     meant = {name: case.meant[name] for name in field.coords}
-    match seed % 8:
+    match seed % 9:
         case 0:  # its blocks write no text
             meant = {name: one for name, one in case.meant.items() if np.asarray(one).dtype.kind != "U"
                      and (name == "time" or isinstance(given[name].dtype, np.dtype))}
@@ -98,4 +98,10 @@ def test_the_other_calls(seed):
             job.write_field(path, like=field, a=lambda tile: tile)
             job.run()
             meant["a"] = field.values
+        case 8:
+            job = bw.Job.like(field, **QUICK)
+            job.load(lambda: None)
+            job.label(field.copy(data=np.ones(cells.shape)), above=0, output=path)
+            job.run()
+            meant["label"] = np.zeros(cells.shape, int)
     check_file(path, meant)

@@ -554,9 +554,10 @@ LINKS = tuple(map(bw.Grid(blocks=(1, 2, 2)).adjacent, ["all", "faces"]))
 OUTPUTS, SCHEDULES, BLOCKS, PERIODIC = ("a.nc", "a.zarr"), ((4,), (2, 2)), ({"x": 1}, {"x": 2}), ((), "x")
 EXCHANGE, FOLD = dict(send=CALLBACKS, receive=CALLBACKS), dict(value_of=CALLBACKS, combine=(max, min))
 ARRAYS = dict(FOLD, shape=ONE_OR_TWO, dtype=("f8", "i8"), schedule=SCHEDULES, split=(True, False))
+AS_EDGE = None, "edge"
 LABEL = dict(above=(0, 1), below=(8, 9), connectivity=ONE_OR_TWO, min_cells=ONE_OR_TWO, output=OUTPUTS,
-             measure=({"a": CUBE}, {"b": CUBE}), track=(None, "time"))
-PERSISTENCE = dict(of=("maxima", "minima"), min_persistence=ONE_OR_TWO)
+             measure=({"a": CUBE}, {"b": CUBE}), track=(None, "time"), fold=AS_EDGE)
+PERSISTENCE = dict(of=("maxima", "minima"), min_persistence=ONE_OR_TWO, fold=AS_EDGE)
 HISTOGRAM = dict(bins=ONE_OR_TWO, range=((0, 1), (0, 2)))
 REDUCE = dict(how=("sum", "mean"), dim=("time", ["time", "y"]), by=(CUBE.time % 2, CUBE.time // 2), weights=CUBES,
               q=(None, 0.5))
@@ -569,7 +570,7 @@ ARGUMENTS = {
     bw.Job.load: dict(source=CUBES, rereadable=(True, False)),
     bw.Job.each: dict(work=CALLBACKS),
     bw.Job.read: dict(work=CALLBACKS),
-    bw.Job.swap_ghosts: dict(fields=(["a"], ["b"]), neighbors=("all", "faces")),
+    bw.Job.swap_ghosts: dict(fields=(["a"], ["b"]), neighbors=("all", "faces"), fold=AS_EDGE),
     bw.Job.exchange: dict(EXCHANGE, links=LINKS),
     bw.Job.exchange_until_quiet: dict(EXCHANGE, links=LINKS),
     bw.Job.redistribute: dict(EXCHANGE, ways=(2, 4)),
@@ -597,7 +598,7 @@ ARGUMENTS = {
     bw.Job.label: dict(LABEL, cells=CUBES, receive_labels=CALLBACKS, receive_regions=CALLBACKS),
     bw.Job.persistence: dict(PERSISTENCE, cells=CUBES),
     bw.Job.advect: ADVECT,
-    bw.apply: dict(func=(np.add, np.subtract), fields=([CUBE, 1], [CUBE + 1, 1]), whole=("time", "y"),
+    bw.apply: dict(func=(np.add, np.subtract), fields=([CUBE, 1], [CUBE + 1, 1]), whole=("time", "y"), fold=AS_EDGE,
                    depth=({"x": 1}, {"x": 2}), periodic=PERIODIC, combine=("min", "max"), output=OUTPUTS,
                    chunks=({"y": 1}, {"y": 2}), blocks=BLOCKS, kwargs=({}, dict(casting="safe")), tolerance=ONE_OR_TWO),
     bw.compute: dict(lazy=CUBES, output=OUTPUTS, chunks=({"y": 1}, {"y": 2}), append_dim=("time", "y"),
@@ -607,7 +608,8 @@ ARGUMENTS = {
     bw.label: CALL | LABEL,
     bw.link: dict(labels=CUBES, along=("time", "y"), gap=ONE_OR_TWO, within=({0: 1}, {1: 1}), blocks=BLOCKS),
     bw.map_overlap: dict(func=(np.sin, np.cos), fields=([CUBE], [CUBE + 1]), depth=ONE_OR_TWO, periodic=PERIODIC,
-                         fill=ONE_OR_TWO, output=OUTPUTS, blocks=BLOCKS, tolerance=ONE_OR_TWO, dtype=("f4", "f8")),
+                         fill=ONE_OR_TWO, output=OUTPUTS, blocks=BLOCKS, tolerance=ONE_OR_TWO, dtype=("f4", "f8"),
+                         fold=AS_EDGE),
     bw.persistence: CALL | PERSISTENCE,
     bw.measure: dict(labels=CUBES, fields=({"a": CUBE}, {"a": CUBE + 1}), weights=CUBES, blocks=BLOCKS),
     bw.quantile: dict(CALL, q=(0, 1)),

@@ -21,12 +21,6 @@ from .._reading._packing import has_unmasked_land
 MAX_DIMS = 4
 
 
-def without_epoch(attrs: Mapping[str, Any]) -> dict[str, Any]:
-    """For labels, counts and the like, which xarray would read as dates if they had "days since 2000" as units."""
-    is_dates = "since" in str(attrs.get("units"))
-    return {name: value for name, value in attrs.items() if not (is_dates and name in ("units", "calendar"))}
-
-
 def _without_mask(array: Any) -> Any:
     """xarray would drop the mask of a variable of netCDF4, and round the integers of other masked arrays."""
     if np.ma.isMaskedArray(getattr(array, "_meta", None)):

@@ -14,13 +14,13 @@ from .._launching import _options
 from .._plans import _sources
 from .._plans._block import Answer
 from .._reading import _input
-from .._writing._attribute_rules import without_storage
+from .._writing._attribute_rules import without_epoch, without_storage
 from ._dataset_call import DatasetCall, as_dask, check_fits_in_script
 from ._folding import FoldedInputs, Folding
 from ._groups import Groups, names_of_groups, names_of_labels
 from ._library import load_xarray
 from ._long_records import sliding_grid
-from ._matching import MAX_DIMS, Fields, without_epoch
+from ._matching import MAX_DIMS, Fields
 from ._other_variables import reduce_in_script
 from ._reduced_output import ReducedOutput
 from ._reduction import Reduction, assembled

@@ -29,6 +29,12 @@ def without_storage(attrs: Attributes) -> dict[str, Any]:
     return {name: value for name, value in attrs.items() if name not in STORAGE}
 
 
+def without_epoch(attrs: Attributes) -> dict[str, Any]:
+    """For labels, counts and the like, which xarray would read as dates if they had "days since 2000" as units."""
+    is_dates = "since" in str(attrs.get("units"))
+    return {name: value for name, value in attrs.items() if not (is_dates and name in ("units", "calendar"))}
+
+
 def as_in_file(value: Any) -> str | list[str] | np.ndarray:
     """Numbers keep their type, and a list of texts stays one. Anything else becomes a text."""
     try:

@@ -7,7 +7,7 @@ import numpy as np
 from .._errors import BadInput
 from .._plans import _fields
 from .._reading._packing import IN_STORED_UNITS, PACKING
-from ._attribute_rules import MARKS, SCALING, is_same, without_storage
+from ._attribute_rules import MARKS, SCALING, is_same, without_epoch, without_storage
 from ._encoding import KEYS, Encoding, Unencoded, storable_type
 from ._plain_values import exact_cast
 from ._stored_numbers import as_read, in_type, marks_of, refuse_default_fill, refuse_outside_range, storage_of
@@ -23,6 +23,8 @@ class NumberEncoding(Encoding):
     def __init__(self, variable: Unencoded) -> None:
         super().__init__(without_storage(variable.sample.attrs))
         self._variable, self._declared = variable, storable_type(variable.sample.dtype)
+        if self._declared.kind == "b":
+            self.attrs = without_epoch(self.attrs)
         self._own = storage_of(variable.sample.attrs, self._declared)
         self._own_marks = marks_of(self._own, self._declared)
         self.dtype: np.dtype = variable.given_type() or self._declared
@@ -137,6 +139,9 @@ class NumberEncoding(Encoding):
         if dtype.kind not in "fc" and not self._marks.size and is_missing.any():
             raise BadInput(f"{name} has NaN, which {dtype} cannot hold: give its encoding a _FillValue")
         cells = np.where(is_missing, cells.dtype.type(0), cells)
+        if self._new_marks.size and given.dtype.kind in "iu" and exact_cast(cells, np.float64) is None:
+            raise BadInput(f"{name} has integers that xarray would round, since it reads a variable with a _FillValue "
+                           "as reals: leave that out of its encoding, or make it an attribute to store them even so")
         packed: np.ndarray | None
         if cells.dtype.kind in "fc" and dtype.kind in "fc":
             with np.errstate(all="ignore"):

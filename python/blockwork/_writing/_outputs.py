@@ -21,7 +21,7 @@ from .._plans._grid import Grid
 from ._attribute_rules import Attributes, as_in_file
 from ._encoding import is_netcdf
 from ._encodings import stored_variables, unencoded
-from ._stored_numbers import refuse_default_fill, refuse_outside_range
+from ._stored_numbers import refuse_hidden
 
 
 def _type_of(dtype: np.dtype) -> tuple[str, int]:
@@ -147,7 +147,11 @@ class Table:
         self._columns = [_Column(name, *_with_attributes(kind)) for name, kind in columns.items()]
         self._description = [dimension, without_remarks(attrs or {}), [  # for a job's fingerprint
             (one.name, one.dtype, one.categories, without_remarks(one.attrs)) for one in self._columns]]
+        # The readers of these two formats heed the attributes.
+        self._path_of_arrays = os.fspath(path) if os.fspath(path).rstrip("/").endswith((".nc", ".zarr")) else ""
         for column in self._columns:
+            if column.dtype.kind == "M" and self._path_of_arrays:
+                column.attrs["_FillValue"] = np.datetime64("NaT", "ns").astype("i8")
             if column.dtype.kind == "M" and os.fspath(path).endswith(".csv"):
                 raise BadInput(f"the column {column.name} of a CSV cannot hold dates: write .parquet, .nc or .zarr")
             self._file.column(column.name, column.stored_type(), _attributes(column.attrs),
@@ -172,6 +176,8 @@ class Table:
         arrays = [column.values(rows[column.name]) for column in self._columns]
         if len(set(map(len, arrays))) > 1:
             raise ValueError(f"the columns differ in length: {list(map(len, arrays))}")
+        for column, array in zip(self._columns, arrays) if self._path_of_arrays else ():
+            refuse_hidden(column.name, array, column.attrs, self._path_of_arrays)
         return len(arrays[0]), arrays
 
 
@@ -275,8 +281,7 @@ def declare_field(grid: Grid, path: str | os.PathLike, like: Any, attrs: Attribu
                 raise ValueError(f"the field {name} holds {array.dtype}, not numbers")
             own = array[tuple(slice((wide - length) // 2, (wide + length) // 2)
                               for wide, length in zip(array.shape, shape))]
-            refuse_outside_range(name, own, _with_attributes(fields[name])[1])
-            refuse_default_fill(name, own, _with_attributes(fields[name])[1], os.fspath(path))
+            refuse_hidden(name, own, _with_attributes(fields[name])[1], os.fspath(path))
             arrays.append(cells_for_engine(array, list(array.shape) != shape))
         # The job may have learned the order of its dimensions only by reading.
         return dimensions(grid._dimensions.match), arrays

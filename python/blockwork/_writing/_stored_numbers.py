@@ -35,15 +35,20 @@ def marks_of(attrs: Attributes, dtype: np.dtype) -> np.ndarray:
     return np.array(list(dict.fromkeys(marks[~np.isnan(marks)])), marks.dtype)
 
 
+def _stands_for_zero(mark: Any) -> bool:
+    """Beside integers, as in packed ROMS output: see docs/spec/fields.md."""
+    return bool((abs(in_type(mark, np.dtype(float))) > 2.**64).any())
+
+
 def storage_of(attrs: Attributes, dtype: np.dtype) -> dict[str, Any]:
     """Those of the attributes that describe stored numbers of this type. The others are left from another variable."""
     if dtype.kind == "b":
         return {}
     storage = {key: attrs[key] for key in SCALING if key in attrs and (key != "_Unsigned" or dtype.kind in "iu")}
     for key in (key for key in MARKS if key in attrs):
-        marks, reals = in_type(attrs[key], dtype), in_type(attrs[key], np.dtype(float))
-        if "scale_factor" in storage and dtype.kind in "iu" and (abs(reals) > 2.**64).any():
-            marks = np.zeros(1, dtype)  # packed ROMS output: see docs/spec/fields.md
+        marks = in_type(attrs[key], dtype)
+        if "scale_factor" in storage and dtype.kind in "iu" and _stands_for_zero(attrs[key]):
+            marks = np.zeros(1, dtype)
         if marks.size:
             storage[key] = marks[0] if marks.size == 1 else marks
     if not storage.keys() & set(SCALING) and not marks_of(storage, dtype).size:
@@ -62,6 +67,8 @@ def as_read(numbers: np.ndarray, attrs: Attributes) -> np.ndarray:
 def refuse_outside_range(name: Hashable, numbers: np.ndarray, attrs: Attributes) -> None:
     for key in (key for key in IN_STORED_UNITS if key in attrs and numbers.dtype.kind in "iuf"):
         cells, ends = as_read(numbers, attrs), as_read(in_type(attrs[key], numbers.dtype), attrs)
+        if np.ravel(attrs[key]).dtype.kind == "f" != numbers.dtype.kind and not attrs.keys() & set(SCALING):
+            ends = np.ravel(attrs[key])
         if ends.size != (2 if key == "valid_range" else 1):
             continue
         is_outside = ((cells < ends[0]) & (key != "valid_max")) | ((cells > ends[-1]) & (key != "valid_min"))
@@ -77,3 +84,13 @@ def refuse_default_fill(name: Hashable, numbers: np.ndarray, attrs: Attributes, 
     if not is_meant and (numbers == fill).any():
         raise BadInput(f"{name} would be stored with the number {fill}, which in NetCDF marks a missing "
                        f"{numbers.dtype} by default: give it a wider dtype or a _FillValue, or write Zarr")
+
+
+def refuse_hidden(name: Hashable, numbers: np.ndarray, attrs: Attributes, path: str) -> None:
+    """For numbers that are written with just the attributes that the analyst gave."""
+    refuse_outside_range(name, numbers, attrs)
+    refuse_default_fill(name, numbers, attrs, path)
+    for key in (key for key in MARKS if key in attrs and numbers.dtype.kind in "iu"):
+        if _stands_for_zero(attrs[key]) and not numbers.all():
+            raise BadInput(f"{name} holds integers, whose zeros its {key} of {attrs[key]} would hide from readers: "
+                           "remove that attribute")
