@@ -10,8 +10,9 @@ import numpy as np
 from .. import _engine
 from . import _sources
 from ._block import Answer
-from .._reading._description import Adjacency
+from .._reading._adjacency import Adjacency
 from .._errors import BadInput, warn
+from .._reading._north_fold import AS_EDGE, is_edge
 from .._reading._time_gaps import gaps_along
 
 if TYPE_CHECKING:
@@ -71,13 +72,14 @@ class LabelStep:
 
     `cells` is what the analyst gave, and `source` and `measured` are the engine's sources.
     `type_found()` gives the type of the array that `source` last found in a state. Tracks end at the gaps in the times
-    of the first of `dated` that has any. Nothing connects across the holes of `adjacency`.
+    of the first of `dated` that has any. Nothing connects across the holes of `adjacency`, and regions go on
+    across its north fold unless `fold` is "edge".
     """
 
     def __init__(self, job: Any, cells: Any, source: Any, measured: Mapping[str, Any], *, above: Any,
                  below: Any, connectivity: int, min_cells: int, track_axis: int | None, keep_labels: bool,
                  type_found: Callable[[], np.dtype] | None = None, dated: Sequence[Any] = (),
-                 adjacency: Adjacency, fold: Any = None) -> None:
+                 adjacency: Adjacency, fold: str | None) -> None:
         if above is None and below is None:
             if not hasattr(cells, "dtype"):
                 raise BadInput("an array in the state needs `above` or `below`: for a mask, give above=0")
@@ -102,9 +104,13 @@ class LabelStep:
         breaks = adjacency.breaks(job.grid, but=None if track_axis is None else dims[track_axis])
         if track_axis is not None:
             breaks[track_axis] = gaps_along(dated, dims[track_axis], job.grid._dimensions._cells[track_axis])
+        across = None if is_edge(fold) else adjacency.fold_on_grid(job.grid, set(range(len(dims))) - {track_axis})
+        if across and connectivity != 1:
+            raise BadInput(f"regions connect across the north fold only with connectivity=1: give that; or {AS_EDGE}")
         job._identity.append(repr(self._names))  # in the order of the measures
         self._step = _engine.LabelStep(job._plan, source, lambda: bounds_for(type_found() if dtype is None else dtype),
-                                       list(measured.values()), *settings[2:], breaks, fold)
+                                       list(measured.values()), *settings[2:], breaks, across and across.in_engine,
+                                       job.grid.axis_numbers([across.y, across.x]) if across else [-2, -1])
 
     def use_labels(self, output: Any, receive: Callable | None = None) -> None:
         """Writes the labels to the engine's field `output`, or calls `receive(state, labels)`, or both."""
