@@ -23,6 +23,7 @@ Dialer::Dialer(asio::io_context& io, const Secret& secret, CongestionGauge& gaug
       next_caller_(std::move(next_caller)),
       on_broken_(std::move(on_broken)),
       socket_(io),
+      first_try_(io),
       channel_(std::make_shared<Channel>(io)),
       redial_timer_(io),
       watch_timer_(io),
@@ -43,6 +44,7 @@ void Dialer::close() {
   stage_ = Stage::closed;
   asio::error_code ignored;
   socket_.close(ignored);
+  first_try_.close(ignored);
   channel_->close();
   redial_timer_.cancel();
   watch_timer_.cancel();
@@ -58,12 +60,20 @@ void Dialer::connect() {
   asio::error_code reported_below;
   socket_.open(target_.endpoint.protocol(), reported_below);
   retry_steadily(socket_);
-  socket_.async_connect(
-      target_.endpoint, [self = shared_from_this()](const asio::error_code& error) {
-        if (self->stage_ == Stage::connecting && error != asio::error::operation_aborted)
-          self->on_connected(error);
-      });
+  const auto on_answer = [self = shared_from_this(), number = ++tries_](asio::error_code error) {
+    if (number == self->number_of_first_try_) {
+      if (!error && self->first_try_.is_open()) self->on_first_try_connected();
+    } else if (number == self->tries_ && self->stage_ == Stage::connecting) {
+      self->on_connected(error);
+    }
+  };
+  socket_.async_connect(target_.endpoint, on_answer);
   watch();
+}
+
+void Dialer::on_first_try_connected() {
+  socket_ = std::move(first_try_);
+  on_connected({});
 }
 
 void Dialer::on_connected(const asio::error_code& error) {
@@ -74,6 +84,7 @@ void Dialer::on_connected(const asio::error_code& error) {
   handshake_waited_ = {};
   path_.restart_timeout();
   asio::error_code ignored;
+  first_try_.close(ignored);
   socket_.set_option(asio::ip::tcp::no_delay(true), ignored);
   // Without this, a partition would go unnoticed while the dialer only waits for an answer.
   keep_alive(socket_.native_handle(), 1s);
@@ -110,7 +121,7 @@ void Dialer::redial() {
   redial_timer_.expires_after(redial_delay_);
   redial_delay_ = std::min(2 * redial_delay_, 2 * PathWatch::poll_interval);
   redial_timer_.async_wait([self = shared_from_this()](const asio::error_code&) {
-    if (self->stage_ != Stage::closed) self->connect();
+    if (self->stage_ == Stage::waiting_to_redial) self->connect();
   });
 }
 
@@ -129,6 +140,10 @@ void Dialer::on_no_answer() {
   if (stage_ != Stage::connecting || connect_waited_ >= target_.cold_timeout)
     return give_up("no answer");
   path_.restart_timeout();
+  if (!first_try_.is_open()) {
+    first_try_ = std::move(socket_);
+    number_of_first_try_ = tries_;
+  }
   redial();
 }
 

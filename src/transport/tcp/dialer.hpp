@@ -45,6 +45,7 @@ class Dialer : public std::enable_shared_from_this<Dialer> {
   enum class Stage : std::uint8_t { connecting, handshake, waiting_to_redial, open, closed };
 
   void connect();
+  void on_first_try_connected();
   void on_connected(const asio::error_code& error);
   void advance_handshake();
   void on_open();
@@ -62,6 +63,10 @@ class Dialer : public std::enable_shared_from_this<Dialer> {
   Transport::OnBroken on_broken_;
   Stage stage_ = Stage::connecting;
   Socket socket_;  // until the handshake is over and the channel takes it
+  // The first try stays open beside the later ones, since its answer may only be slow.
+  Socket first_try_;
+  int tries_ = 0;
+  int number_of_first_try_ = 0;
   std::optional<TlsSession> tls_;
   std::shared_ptr<Channel> channel_;
   // Counted in polls, so that time for which this process was paused does not count.
