@@ -7,6 +7,7 @@ from typing import Any
 
 from .._errors import BadInput
 from .._fingerprint._arguments import library_call
+from .._reading._graphs import given_name
 from .._writing import _encoding
 from . import _appending
 from ._computation import Computation
@@ -62,7 +63,7 @@ def compute(lazy: Any, output: str | os.PathLike | None = None, chunks: Mapping[
     if isinstance(lazy, xarray.Dataset):
         return _compute_dataset(lazy, output, chunks, append_dim, encoding, options)
     taken = {*lazy.coords, *lazy.dims}
-    name = next(name for name in itertools.chain([lazy.name], (f"result{'_' * n}" for n in itertools.count()))
+    name = next(name for name in itertools.chain([given_name(lazy)], (f"result{'_' * n}" for n in itertools.count()))
                 if name is not None and name not in taken)
     if not all(isinstance(one, Mapping) for one in encoding.values()):
         encoding = {name: encoding}

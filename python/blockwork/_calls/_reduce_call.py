@@ -14,6 +14,7 @@ from .._launching import _options
 from .._plans import _sources
 from .._plans._block import Answer
 from .._reading import _input
+from .._reading._graphs import given_name
 from .._writing._attribute_rules import without_epoch, without_storage
 from ._dataset_call import DatasetCall, as_dask, check_fits_in_script
 from ._folding import FoldedInputs, Folding
@@ -53,7 +54,7 @@ class ReduceCall:
         request.coords = {name: one for name, one in request.coords.items() if name not in grouping}
         taken = set(fields.sizes) - set(request.reduced) | set(request.coords)
         self._variables = {
-            "result" if self._dataset is None and (one.name is None or one.name in taken) else str(one.name): one
+            "result" if self._dataset is None and (given_name(one) is None or one.name in taken) else str(one.name): one
             for one in (fields[name] for name in named) if set(request.sizes_with(one.sizes)) & set(request.reduced)}
         if not self._variables:
             raise BadInput(f"no variable of real numbers has any of the dimensions {request.reduced}")

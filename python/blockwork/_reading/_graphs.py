@@ -4,10 +4,17 @@
 `dask.optimize` makes one layer of all the graphs that it is given.
 """
 
-from collections.abc import Iterable, Iterator
+import re
+from collections.abc import Hashable, Iterable, Iterator
 from typing import Any
 
 _READERS = {"zarr", "netCDF4", "h5py", "h5netcdf"}
+
+
+def given_name(array: Any) -> Hashable:
+    """A DataArray's name, or None if xarray has taken that from its graph, where it may be new in every run."""
+    layers = getattr(getattr(array.variable._data, "dask", None), "layers", ())
+    return None if array.name in layers and re.search(r"-[0-9a-f]{32}$", str(array.name)) else array.name
 
 
 def unboxed(task: Any) -> Any:
