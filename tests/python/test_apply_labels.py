@@ -153,3 +153,17 @@ def test_falling_labels_still_fall_after_they_are_joined():
     field[:3000, 0] = np.nan
     result = bw.apply(greatest, field, combine="nanmax", blocks={"time": 5}, processes=2)
     xr.testing.assert_equal(result, greatest(field))
+
+
+def test_a_function_that_selects_by_label_is_given_the_shared_ones():
+    def yearly(cells):
+        return cells.groupby("time.year").sum()
+
+    result = bw.apply(yearly, rain(), combine=lambda a, b: a + b.sel(year=a.year), blocks={"time": 5}, processes=2)
+    xr.testing.assert_allclose(result, yearly(rain()))
+
+
+def test_bins_that_each_block_chooses_for_itself_are_refused():
+    with pytest.raises(bw.BadInput, match="overlap.*edges"):
+        bw.apply(lambda cells: cells.groupby_bins(cells, 4).sum(), rain(), combine="nansum", blocks={"time": 5},
+                 processes=2)

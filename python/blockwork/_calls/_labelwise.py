@@ -50,7 +50,7 @@ def _as_the_function_labels(merge: Merge, earlier: Returned, later: Returned,
     labels raises an error, and one that goes by position gives the labels of whichever operand has that place."""
     import xarray
 
-    with contextlib.suppress(ValueError), xarray.set_options(arithmetic_join="exact"):
+    with contextlib.suppress(LookupError, ValueError), xarray.set_options(arithmetic_join="exact"):
         merged, swapped = merge(earlier.copy(), later.copy()), merge(later.copy(), earlier.copy())
         if not any(_has_labels(merged, _indexes_of(a, dims)) and _has_labels(swapped, _indexes_of(b, dims))
                    for a, b in [(earlier, later), (later, earlier)]):
@@ -97,6 +97,9 @@ def merged_by_label(merge: Merge, earlier: Returned, later: Returned, dims: Coll
     ours, theirs = _indexes_of(earlier, dims), _indexes_of(later, dims)
     for dim in (dim for dim in dims if not (ours[dim].is_unique and theirs[dim].is_unique)):
         raise BadInput(f"the blocks' results cannot be aligned by their labels, since those of {dim} repeat")
+    for dim in (dim for dim in dims if getattr(ours[dim].append(theirs[dim]).unique(), "is_overlapping", False)):
+        raise BadInput(f"the blocks' results cannot be aligned by their labels, since those of {dim} overlap: give "
+                       "the edges of the bins, and not their number")
     shared = {dim: labels[labels.isin(theirs[dim])] for dim, labels in ours.items()}
     return _with_all_labels(earlier, later, merge(_at(earlier, shared).copy(), _at(later, shared).copy()), dims)
 
