@@ -39,7 +39,8 @@ void fail_as_superseded(const Destination& destination) {
   destination.fail(destination.succession().replaced_stamp
                        ? "another job or program has changed it since this job began to append to "
                          "it; start a new job"
-                       : "another job has written it since this job began, and that output is "
+                       : "another job has written it since this job began, or where this job did "
+                         "not look then, and that output is "
                          "kept; to write this job's, move it away and give: blockwork resume");
 }
 

@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <blockwork/serialize.hpp>
 
+#include "base/require.hpp"
+
 namespace bw {
 
 bool EditionLog::note(const std::vector<Edition>& found, const std::vector<Edition>& drafts) {
@@ -14,13 +16,18 @@ bool EditionLog::note(const std::vector<Edition>& found, const std::vector<Editi
     std::optional<Bytes> next = registers_.read(name);
     Bytes ours;
     if (next && next->empty()) {
-      const std::vector<Entry> news = news_among(found, drafts);
-      if (news.empty()) return true;
+      const Page news = news_among(found, drafts);
+      if (news.entries.empty() && news.founders.empty()) return true;
       ours = to_bytes(news);
       next = registers_.propose(name, ours, Durable::yes);
     }
     if (!next) return false;
-    std::ranges::move(from_bytes<std::vector<Entry>>(*next), std::back_inserter(entries_));
+    auto page = from_bytes<Page>(*next);
+    std::ranges::move(page.entries, std::back_inserter(entries_));
+    if (page.founders.contains(job_.fresh_starts)) {
+      BW_REQUIRE(!founders_);
+      founders_ = page.founders.at(job_.fresh_starts);
+    }
     ++registers_read_;
     if (*next == ours) return true;
   }
@@ -29,10 +36,11 @@ bool EditionLog::note(const std::vector<Edition>& found, const std::vector<Editi
 Replaceable EditionLog::replaceable_at(const Edition& place, bool is_published) const {
   Replaceable all{.is_published = is_published};
   const Entry* const finding = finding_at(place_of(place));
-  if (finding != nullptr && !is_published) all.editions.insert(finding->edition);
   // Machines may share a folder without knowing it, so a draft counts at every place.
   for (const Entry& entry : entries_) {
-    if (!entry.found_in_start) all.editions.insert(entry.edition);
+    const bool is_found =
+        finding != nullptr ? &entry == finding : entry.found_in_start == job_.fresh_starts;
+    if (!entry.found_in_start || (is_found && !is_published)) all.editions.insert(entry.edition);
   }
   return all;
 }
@@ -48,16 +56,21 @@ const EditionLog::Entry* EditionLog::finding_at(std::uint64_t place) const {
   return found == entries_.end() ? nullptr : &*found;
 }
 
-std::vector<EditionLog::Entry> EditionLog::news_among(const std::vector<Edition>& found,
-                                                      const std::vector<Edition>& drafts) const {
-  std::vector<Entry> news;
+EditionLog::Page EditionLog::news_among(const std::vector<Edition>& found,
+                                        const std::vector<Edition>& drafts) const {
+  Page news;
+  if (!founders_ && job_.members) {
+    news.founders[job_.fresh_starts] = *job_.members;
+    news.founders[job_.fresh_starts].insert(job_.launcher);
+  }
+  const bool is_founder = !founders_ || founders_->contains(job_.launcher);
   for (const Edition& one : found) {
-    if (finding_at(place_of(one)) == nullptr)
-      news.push_back({place_of(one), one.id, job_.fresh_starts});
+    if (is_founder && finding_at(place_of(one)) == nullptr)
+      news.entries.push_back({place_of(one), one.id, job_.fresh_starts});
   }
   for (const Edition& one : drafts) {
     Entry entry{place_of(one), one.id, std::nullopt};
-    if (std::ranges::count(entries_, entry) == 0) news.push_back(std::move(entry));
+    if (std::ranges::count(entries_, entry) == 0) news.entries.push_back(std::move(entry));
   }
   return news;
 }

@@ -35,7 +35,7 @@ Publisher::Publisher(Job job, std::uint64_t process, Attempts& attempts, Registe
       attempts_(attempts),
       host_(host),
       lease_(registers, role_in(job_.run), job_.machine, process),
-      editions_(registers, {job_.run, job_.fresh_starts, job_.is_on_one_host}),
+      editions_(registers, job_.editions),
       has_head_start_(job_.is_first_holder && !attempts.own().empty()) {}
 
 Publisher::Status Publisher::step() {

@@ -66,8 +66,7 @@ class Publisher {
     RunId run{};
     bool may_run_again = false;  // if a piece is lost
     bool has_other_holder = false;
-    std::uint32_t fresh_starts = 0;
-    bool is_on_one_host = false;
+    EditionLog::Job editions{};
   };
   enum class Status : std::uint8_t {
     working,

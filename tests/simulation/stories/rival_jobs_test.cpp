@@ -1,5 +1,7 @@
 // Several jobs publish to one path, by the real Publisher and EditionLog. Their launchers take
-// steps in a random order, die, and are started again, also long after their jobs have ended.
+// steps in a random order, die, and are started again, also long after their jobs have ended. One
+// that is started again may be on a new host, to which the shared path looks like a place of its
+// own.
 //
 // The invariant: a publication replaces only what its job found as it began, or has made itself.
 
@@ -42,7 +44,7 @@ class SharedPath final : public Output {
  public:
   SharedPath(World& world, int job) : world_(world), job_(job), found_(world.file.edition) {}
 
-  void seal() { drafts_.push_back({path_, path_, std::to_string(world_.random())}); }
+  void seal() { drafts_.push_back({path_, site_, std::to_string(world_.random())}); }
 
   void publish() {
     if (world_.one_in(8)) throw detail::DraftWithdrawn("withdrawn");
@@ -52,7 +54,7 @@ class SharedPath final : public Output {
       world_.violation = fmt::format("job {} replaces the output of job {}", job_, replaced.job);
   }
 
-  Edition found() const override { return {path_, path_, found_}; }
+  Edition found() const override { return {path_, site_, found_}; }
   std::vector<Edition> drafts() const override { return drafts_; }
   void allow(const Replaceable& replaceable) override { allowed_ = replaceable.editions; }
   bool may_take_name() const override {
@@ -75,6 +77,7 @@ class SharedPath final : public Output {
   World& world_;
   const int job_;
   const std::string path_ = "eddies.csv";
+  const std::string site_ = std::to_string(world_.random() % 3);
   const std::string found_;
   std::vector<Edition> drafts_;
   std::set<std::string> allowed_;
@@ -88,12 +91,17 @@ class Launcher final : PublisherHost {
         job_(world.jobs[job]),
         output_(std::make_shared<SharedPath>(world, job)),
         attempts_({output_}, "ash", 0),
-        publisher_({"ash", Epoch(1), true, /*is_late=*/job_.found.has_value()}, world.random(),
-                   attempts_, job_.registers, *this) {
+        seen_{.launcher = NodeInstanceId(world.random()), .members{std::in_place}},
+        publisher_({.machine = "ash",
+                    .epoch = Epoch(1),
+                    .is_first_holder = true,
+                    .is_late = job_.found.has_value(),
+                    .editions = seen_},
+                   world.random(), attempts_, job_.registers, *this) {
     if (job_.found) return;
     job_.registers.answers = true;
     job_.found = world.file.edition;
-    EditionLog(job_.registers, {}).note({output_->found()});
+    EditionLog(job_.registers, seen_).note({output_->found()});
   }
 
   // Returns false once it has ended.
@@ -130,6 +138,7 @@ class Launcher final : PublisherHost {
   Job& job_;
   std::shared_ptr<SharedPath> output_;
   Attempts attempts_;
+  EditionLog::Job seen_;
   Publisher publisher_;
   Time time_{};
   bool is_kept_ = false;
