@@ -19,7 +19,13 @@ A job replaces what it found as it began, or what it has made itself. `EditionLo
 | **In registers** | Chosen. The first finding at each site counts. A site is a URL, or a folder's inode, with the host's name unless the folder is on a network file system. |
 
 A job has begun once a launcher has seen its first record, and has noted its finding. One that dies sooner has done no work, and its resume counts as a new job.
-Machines that share a folder through FUSE count as separate sites, so a new one [adds a finding of its own](bugs/a-new-host-replaces-a-later-output-on-fuse.md).
+Machines that share a folder through FUSE count as separate sites, and at first a new one [added a finding of its own](bugs/a-new-host-replaces-a-later-output-on-fuse.md).
+
+| how to stop that | verdict |
+| --- | --- |
+| Count FUSE as a network file system | Its inodes need not be equal on two hosts, and a folder that is made anew is a new site anywhere. |
+| Compare the output's time with the job's start | It trusts two clocks. |
+| **Let only the job's founders add findings** | Chosen. They are the members of the first record with blocks that a launcher sees, and each had looked before it became one. A later machine cannot prove that what it finds is older than the job, so it keeps that. |
 
 | how to name an edition | verdict |
 | --- | --- |
@@ -47,4 +53,4 @@ The marker of such an append still stops a job that does not keep those chunks.
 
 ## The dates of a record
 A digest of all times cannot check files that cover only the last weeks, and a list outgrows the 1,500 bytes that a CSV in a bucket has for its note. The note has runs of equal steps, as many as fit.
-The catalog's rows give the other dates, which serves the notes of 66255f74 too. Only a snapshot that is in neither has [an unknown date](bugs/a-late-snapshot-passes-for-one-without-eddies.md).
+The catalog's rows give the other dates, which serves the notes of 66255f74 too. A snapshot that is in neither [is read again](bugs/a-late-snapshot-passes-for-one-without-eddies.md).

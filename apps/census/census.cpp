@@ -114,6 +114,7 @@ struct Request {
   std::optional<bw::Dataset> dataset;  // these three are as in Call
   std::string identity;
   std::string python;
+  bool is_in_script = true;
   bw::ModelOptions input;
   std::vector<std::string> select;
   std::optional<std::string> synthetic;
@@ -213,6 +214,11 @@ struct Request {
     return all;
   }
 
+  std::optional<bw::detail::Basis> basis(const bw::RunOptions& options) const {
+    if (!append) return std::nullopt;
+    return find_basis(paths(), dataset ? std::vector{identity} : files, options);
+  }
+
   bw::Selection selection(Appender& appender) const {
     bw::Selection part;
     if (!select.empty()) part = bw::Selection::parse(fmt::format("{}", fmt::join(select, ",")));
@@ -221,10 +227,11 @@ struct Request {
   }
 
   Input open(Headers headers, Appender& appender) const {
-    while (!synthetic) {
+    if (!synthetic) {
       Input opened = dataset ? open_dataset(*dataset, input, selection(appender))
                              : open_input(files, input, headers, selection(appender));
-      if (appender.accept_input(*opened.source, identity)) return opened;
+      appender.accept_input(*opened.source, identity);
+      return opened;
     }
     Input made{make_synthetic(parse_shape(*synthetic, "--synthetic"), seed), input.zero_is_land};
     made.source->measured = measured_velocities(input.measure);
@@ -257,7 +264,8 @@ class PlannedCensus : public Census {
         paths_(request_.paths()),
         python_(request_.map ? std::optional(Python::with_matplotlib(request_.python))
                              : std::nullopt),
-        appender_(request_.append, paths_, request_.criteria, request_.input),
+        basis_(request_.basis(options)),
+        appender_(basis_, paths_, request_.criteria, request_.input, request_.is_in_script),
         input_(request_.open(options.check ? Headers::all : headers, appender_)),
         config_(configure(options)) {
     const auto& grid = input_.source->axes().curvilinear;
@@ -273,7 +281,7 @@ class PlannedCensus : public Census {
       if (request_.synthetic || one.catalog.empty()) continue;
       appender_.prepare(outputs_.back(), outputs_.size() - 1, input_);
     }
-    plan_ = declare_plan(config_, outputs_);
+    plan_ = declare_plan(config_, outputs_, basis_);
   }
 
   const bw::detail::Plan& plan() const override { return *plan_.steps; }
@@ -316,6 +324,7 @@ class PlannedCensus : public Census {
   Request request_;
   std::vector<OutputPaths> paths_;
   std::optional<Python> python_;
+  std::optional<bw::detail::Basis> basis_;
   Appender appender_;
   Input input_;
   CensusConfig config_;
@@ -356,6 +365,7 @@ std::vector<std::string> Census::option_names() {
 int main(bw::RunOptions options) {
   Request request;
   request.parse(options.arguments, /*needs_output=*/true);
+  request.is_in_script = bw::detail::is_in_batch_script();
   const bw::detail::SecondPlan second([&request, options] { run(request, options, Headers::all); });
   run(request, std::move(options), Headers::few);
   return 0;

@@ -23,6 +23,7 @@ struct DeclaredPlan {
 };
 
 // There are `outputs` for each of Criteria::cutoffs. Both arguments must outlive the result.
-DeclaredPlan declare_plan(const CensusConfig& config, std::span<const Outputs> outputs);
+DeclaredPlan declare_plan(const CensusConfig& config, std::span<const Outputs> outputs,
+                          std::optional<bw::detail::Basis> basis);
 
 }  // namespace census

@@ -1,6 +1,6 @@
 # An append takes a late snapshot for one without eddies
 
-Group: output. Kind: wrong answer. Rank: 3. State: open.
+Group: output. Kind: wrong answer. Rank: 3. State: fixed.
 
 **Found by.** Designing the check of [a record's dates](../editions.md#the-dates-of-a-record).
 
@@ -10,8 +10,10 @@ It warned of the gap in the files, appended the newest days, and exited with 0, 
 **Cause.** The dates of a record come from its note and from its catalog's rows, and a snapshot without eddies has no row. If the note does not list it either,
 `Timeline::find_stranger` in `apps/census/append/timeline.cpp` takes whichever snapshot the files have in that place for it. A new note also leaves dates out, if the times are too uneven to fit.
 
-**Why it is open.** No fix was tried, since the record does not hold that date. Refusing every unknown date would refuse ordinary appends to such records.
+**Fix.** Such a date is taken from the labels, or from the files if they match the note's new digest of all dates. Otherwise the job begins at the snapshot in doubt, and checks it and all later ones against the catalog, as it always does the last. One that has eddies is refused by its date. If the files lack some snapshots in between, the append is refused at once.
 
-**To avoid it.** When a snapshot comes late, run on the whole record without `--append`.
+**Attempts.** We first refused unless the snapshot kept the pace of its neighbours. That was a guess, and it refused an ordinary append to a record with a gap beside two empty days, which an existing test has.
 
-**Test.** `test_known_issues_of_outputs.py::test_a_late_day_in_the_place_of_one_without_eddies_is_refused`, which is expected to fail if the note lists no runs.
+**Cost.** Such an append reads earlier cells, which narrows promise 135. That happens once for a record of 66255f74 that is given whole. It happens each time only if the times are too uneven for the note, and the files reach far back but not to the start.
+
+**Test.** `test_appended_dates.py::test_a_late_day_in_the_place_of_one_without_eddies_is_refused`, and the two that follow it.

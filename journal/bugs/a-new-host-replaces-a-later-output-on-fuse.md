@@ -1,6 +1,6 @@
 # On FUSE, a machine that joins a job on a new host replaces a later output
 
-Group: output. Kind: lost data. Rank: 2. State: open.
+Group: output. Kind: lost data. Rank: 2. State: fixed.
 
 **Found by.** Designing [the log of editions](../editions.md).
 
@@ -10,8 +10,10 @@ Under its old host name it exited with 1 and kept the later catalog. The folder 
 **Cause.** A job may replace what it first found at each site. Unless the folder is on a known network file system, `place()` in `libs/io/output/folder_area.cpp` makes the host's name part of the site.
 FUSE is not on that list, since it may keep its files on one machine. So the new host adds a finding of its own, which is the later job's output.
 
-**Why it is open.** No fix was tried. Without the host's name, machines that were made from one image could take their own disks for one site, and refuse to replace their own earlier outputs.
+The same happened on one host name if the folder had been made anew, since its inode is part of the site.
 
-**To avoid it.** Give the later job another path, or start no more machines of the earlier one.
+**Fix.** The log of editions also names the launchers that the job began with. Only those add a finding at a new site. Any other may replace only an edition that one of them has found, or a draft of the job.
 
-**Test.** `test_known_issues_of_outputs.py::test_a_machine_that_joins_an_old_job_keeps_a_later_catalog`, which is expected to fail on the new host. It needs root.
+**Cost.** One more durable write to the ledger, if a job's first record has no members yet. A machine that joins later, or that is started again in a job of over eight, no longer replaces an older output that lies only on its own disk. It exits with 1 and names the remedy, and the other holder tries.
+
+**Test.** `test_late_machines.py`, and in the simulator `RivalJobs.NoneReplacesAnEditionThatCameAfterItBegan`, which catches the planted bug `replace-what-a-new-host-finds`.

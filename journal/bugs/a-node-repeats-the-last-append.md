@@ -1,6 +1,6 @@
 # Under `blockwork node`, an append with nothing new computes the last one again
 
-Group: output. Kind: lesser fault. Rank: 3. State: open.
+Group: output. Kind: lesser fault. Rank: 3. State: fixed.
 
 **Found by.** Building `--append`.
 
@@ -8,6 +8,8 @@ Group: output. Kind: lesser fault. Rank: 3. State: open.
 
 **Cause.** The node cannot tell itself from a late machine of that append.
 
-**To avoid it.** Append only when there are new files.
+**Fix.** A job keeps what it planned from beside its ledger, so a machine need not guess: see [finished appends](../finished-appends.md).
 
-**Test.** `test_known_issues_in_python.py::test_a_node_appends_nothing_if_nothing_is_new`, which is expected to fail.
+**Cost.** One more durable write for each append, and on separate machines up to two reads of the ledger for each job that is still to come.
+
+**Test.** `test_resuming_appends.py::test_a_node_appends_nothing_if_nothing_is_new`.

@@ -1,6 +1,6 @@
 # Appended hours are stored as fractions of the record's days
 
-Group: input. Kind: wrong answer. Rank: 3. State: open.
+Group: input. Kind: wrong answer. Rank: 3. State: fixed.
 
 **Found by.** Looking elsewhere for the mistake of [joined files](joined-files-give-dates-that-the-input-lacks.md).
 
@@ -8,8 +8,8 @@ Group: input. Kind: wrong answer. Rank: 3. State: open.
 
 **Cause.** An append keeps the record's unit of time, since it copies the earlier rows as they are stored. No float64 holds a 24th exactly.
 
-**What was considered.** A record of one snapshot at the time 0, as xarray writes it, now changes its unit. For any other, that needs the earlier rows to be rewritten, which the writers cannot do yet. Seconds for every record would change the numbers of all users. A refusal would reject an ordinary append.
+**Fix.** If times had to be converted, the append counts them in the longest unit in which they are whole, as a run over all files does. The writers of NetCDF and Zarr convert the times that they keep. A killed job may leave outputs in two units, so the notes are converted before they are compared.
 
-**To avoid it.** Round with `.dt.round("s")`, or use `bw.open_labels`, which allows for it. The dates of CSV and Parquet are right.
+**Cost.** The append that changes the unit writes all chunks of a Zarr catalog again. A program that reads the stored numbers must heed `units`.
 
-**Test.** `test_census_times.py::test_hours_are_appended_exactly_to_several_days`, which is expected to fail.
+**Test.** `test_appended_times.py`, and `test_census_times.py::test_hours_are_appended_exactly_to_several_days`.

@@ -128,6 +128,11 @@ std::optional<TimeOrigin> parse_epoch(const std::string& units, const std::strin
       parts[7].matched ? std::stod(parts[7]) : 0};
 }
 
+bool is_whole(double time, double unit_seconds) {
+  constexpr double max_error_seconds = 1e-4;  // of a conversion between epochs that lie far apart
+  return std::abs(std::remainder(time, 1)) * unit_seconds < max_error_seconds;
+}
+
 }  // namespace
 
 std::optional<io::Conversion> io::time_conversion(const TimeUnits& from, const TimeUnits& to) {
@@ -163,19 +168,26 @@ double make_times_exact(std::span<double> times, std::string& units, const std::
   const std::optional<TimeOrigin> epoch = parse_epoch(units, calendar);
   const auto is_exact = [](double time) { return time * 1024 == std::round(time * 1024); };
   if (!epoch || std::ranges::all_of(times, is_exact)) return 1;
-  constexpr double max_error_seconds = 1e-4;  // of a conversion between epochs that lie far apart
   for (const char* name : {"days", "hours", "minutes", "seconds"}) {
     const double seconds = seconds_in(name, epoch->calendar).value_or(1);
     const double factor = epoch->unit_seconds / seconds;
-    const auto is_whole = [&](double time) {
-      return std::abs(std::remainder(time * factor, 1)) * seconds < max_error_seconds;
-    };
-    if (factor < 1 || !std::ranges::all_of(times, is_whole)) continue;
+    const auto fits = [&](double time) { return is_whole(time * factor, seconds); };
+    if (factor < 1 || !std::ranges::all_of(times, fits)) continue;
     for (double& time : times) time = std::round(time * factor);
     if (factor > 1) units = name + units.substr(io::lowered(units).find(" since "));
     return factor;
   }
   return 1;
+}
+
+bool recount_times(std::span<double> times, const std::string& units, const std::string& new_units,
+                   const std::string& calendar) {
+  if (!convert_times(times, units, calendar, new_units, calendar)) return false;
+  const std::optional<TimeOrigin> epoch = parse_epoch(new_units, calendar);
+  for (double& time : times) {
+    if (epoch && is_whole(time, epoch->unit_seconds)) time = std::round(time);
+  }
+  return true;
 }
 
 std::optional<std::string> format_date(double value, const std::string& units,

@@ -1,12 +1,29 @@
 #include <blockwork/detail/appending.hpp>
 
-#include "job/job_dir.hpp"
+#include "launcher/basis.hpp"
+#include "session/job_sequence.hpp"
 
 namespace bw {
 
-bool detail::may_have_been_published() {
-  const Handover handover = Handover::from_environment();
-  return handover.resumed || handover.node;
+// The program may skip some of the jobs that are still to come.
+std::optional<Bytes> detail::earlier_basis(const RunOptions& options, const std::string& topic) {
+  const std::optional<NodeOptions> node = Handover::from_environment().node;
+  const auto first_among = [&](const auto& places, const auto&... more) -> std::optional<Bytes> {
+    for (const auto& place : places) {
+      const std::optional<Basis> basis = basis_in(place, more...);
+      if (basis && basis->topic == topic) return basis->facts;
+    }
+    return std::nullopt;
+  };
+  if (!node) return first_among(earlier_jobs_to_come(options));
+  const JobSequence* const sequence = JobSequence::of_this_process();
+  return first_among(sequence != nullptr ? sequence->ledgers_to_come() : std::vector{node->ledger},
+                     node->share_with);
+}
+
+bool detail::is_in_batch_script() {
+  const std::optional<NodeOptions> node = Handover::from_environment().node;
+  return node && node->is_slurms;
 }
 
 }  // namespace bw

@@ -15,6 +15,7 @@
 //   last-ticket   the Handover::serial of the last program that has used its ticket here
 //   last-farewells   of the result's holders, as this host last saw them (stripe_server.hpp)
 //   noted-input   what tells a restored input from a changed one (input_note.hpp)
+//   noted-basis   what its plan was made from, if the job changes that (launcher/basis.hpp)
 //   noted-drafts  the outputs that it was about to publish, under --jobs-dir (delivery.hpp)
 //   instance-*    empty; one for each launch of `blockwork node`, named after its instance
 //   job-is-starting   until job.json is written: the ledger and secret are ours, and hold nothing
@@ -172,6 +173,7 @@ class JobDir {
   fs::path last_ticket() const { return path_ / "last-ticket"; }
   fs::path last_farewells() const { return path_ / "last-farewells"; }
   fs::path input_note() const { return path_ / "noted-input"; }
+  fs::path noted_basis() const { return path_ / "noted-basis"; }
   fs::path noted_drafts() const { return path_ / "noted-drafts"; }
   fs::path program_lock() const { return path_ / "program-lock"; }
   fs::path program_goes_on() const { return path_ / "program-goes-on"; }

@@ -120,6 +120,16 @@ class ProgramDir {
     finished_.push_back(job);
   }
 
+  std::vector<JobDir> jobs_to_come(const RunOptions& options) {
+    const std::lock_guard lock(mutex_);
+    look_back(options);
+    std::vector<JobDir> dirs;
+    if (const std::string named = named_dir_of(options); !named.empty() && can_resume(named))
+      dirs.emplace_back(named);
+    for (const EarlierJobs::Job* job : earlier_.still_to_come()) dirs.emplace_back(job->dir);
+    return dirs;
+  }
+
   std::optional<Resources> resources(const RunOptions& options, const std::string& request) {
     const std::lock_guard lock(mutex_);
     look_back(options);
@@ -380,6 +390,11 @@ Turn::~Turn() {
   if (!stands_alone_) ProgramDir::of_this_process().end(*place_, is_done_, is_library_call_);
   if (stands_alone_ && is_done_ && place_->is_new)
     FinishedJob{place_->dir, is_library_call_}.clean_up();
+}
+
+std::vector<JobDir> earlier_jobs_to_come(const RunOptions& options) {
+  if (options.command.empty()) return {};
+  return ProgramDir::of_this_process().jobs_to_come(options);
 }
 
 std::optional<Resources> earlier_resources(const RunOptions& options, const std::string& request) {

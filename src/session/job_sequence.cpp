@@ -198,6 +198,13 @@ Hash JobSequence::identify(const detail::Plan& plan, const RunOptions& options) 
   return identified_.first;
 }
 
+std::vector<LedgerPlace> JobSequence::ledgers_to_come() const {
+  std::vector<LedgerPlace> places;
+  for (int job = job_ + 1, latest = dir_.latest_job(); job <= latest; ++job)
+    places.push_back(dir_.ledger_of(job, node_.options().ledger));
+  return places;
+}
+
 Hash JobSequence::as_first(Hash fingerprint) const {
   return fingerprint == identified_.present ? identified_.first : fingerprint;
 }

@@ -37,6 +37,8 @@ class JobSequence final : public JobInSession {
                                  const detail::Plan& plan);
   // The fingerprint that the job had first (first_fingerprints.hpp), by which it takes its turn.
   Hash identify(const detail::Plan& plan, const RunOptions& options);
+  // Those of the jobs after the present one that other launches or machines have come to.
+  std::vector<LedgerPlace> ledgers_to_come() const;
   bool has_ended() const { return ending_.has_value(); }
   [[noreturn]] void exit_as_the_leader_did() const;
   void note_written(const std::string& path) const;  // see detail::note_written_by_job

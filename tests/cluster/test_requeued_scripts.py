@@ -46,8 +46,8 @@ def test_other_nodes_go_on_from_a_result_in_the_shared_directory(slurm):  # noqa
     assert other.wait() == "COMPLETED", other.output("err")
 
 
-@pytest.mark.known_issue("a-requeued-script-fails-at-an-earlier-append")
-def test_two_finished_appends_pass(slurm):  # noqa: F811
-    calls = [f"blockwork slurm --json -- blockwork census {one} --append -o all.csv;" for one in ("a.nc", "?.nc")]
+@pytest.mark.parametrize("first", ["a.nc --append", "a.nc"])
+def test_two_finished_appends_pass(slurm, first):  # noqa: F811
+    calls = [f"blockwork slurm --json -- blockwork census {one} -o all.csv;" for one in (first, "?.nc --append")]
     assert "eddies" in last_answer(slurm, "blockwork synth 4,1,64,64 --snapshots 0:2 -o a.nc;",
                                    "blockwork synth 4,1,64,64 --snapshots 2:4 -o b.nc;", *calls, AGAIN, *calls)

@@ -3,11 +3,12 @@
 import json
 import os
 
+import numpy as np
 import pytest
 import xarray as xr
 from oceans import swirls
 from test_census_append import FORMATS, Record
-from test_rival_jobs import catalog_alone, remove
+from test_rival_jobs import catalog_alone, remove, reverse_currents
 
 import blockwork as bw
 
@@ -55,6 +56,54 @@ def test_and_if_the_times_are_too_uneven_for_the_note(tmp_path, table):
     assert append([*range(1, 5), *range(6, 300)]).snapshot.max() == 298
 
 
+def forget_dates(jobs):
+    """Makes the notes like those of the second release."""
+    for label in jobs.folder.glob(".seal-*"):
+        label.write_text(label.read_text().replace('"runs"', '"none"').replace('"dates"', '"other"'))
+
+
+@pytest.mark.parametrize("absent, first", [([8], 1), ([8], 7), ([6, 8], 0), (range(8, 14), 0)])
+def test_a_late_day_in_the_place_of_one_without_eddies_is_refused(jobs, absent, first):
+    empty, late = 7, 8
+    record = Record(jobs, shape=(32, 1, 16, 24))
+    record.names, files = record.names[:2], record.files
+    record.words = lambda first, end, prefix="": ["census", *record.files[first:end],
+                                                  f"-o {prefix}eddies.csv --links {prefix}links.csv --gap 2"]
+    days = [day for day in range(32) if day not in absent]
+    record.run(*give(record, files, days[:-2]), faults="")
+    swapped = [day for day in sorted({*days, late} - {empty}) if day >= first]
+    record.assert_refuses("lacks the files' snapshot of 2001-01-09", *give(record, files, swapped))
+    forget_dates(jobs)
+    record.assert_refuses("other eddies than the files now give for 2001-01-09", *give(record, files, swapped))
+    record.assert_refuses("may lack the files' snapshot of 2001-01-09", *give(record, files, sorted({*swapped} - {20})))
+    record.run(*give(record, files, [day for day in days if day >= first]))
+    record.assert_reaches(give(record, files, days)[1])
+
+
+def test_labels_tell_the_date_of_a_day_without_eddies(jobs):
+    record = Record(jobs, shape=(24, 1, 16, 24))
+    give(record, record.files, [day for day in range(24) if day != 8])
+    record.run(0, 21, faults="")
+    forget_dates(jobs)
+    reverse_currents(record, 10)  # which would be noticed if that day were read again
+    record.run(1, 23)
+
+
+def test_and_so_does_the_whole_record_if_the_note_has_no_room_for_it(tmp_path):
+    ocean = xr.load_dataset(swirls((300, 1, 16, 24)).write(tmp_path / "ocean.nc"), decode_times=False)
+    ocean = ocean.assign_coords(time=ocean.time.copy(data=[day + day * day % 7 / 11 for day in range(300)]))
+    ocean.u[4:7] = ocean.v[4:7] = np.nan
+
+    def append(*ends):
+        return bw.census(ocean.isel(time=slice(*ends)), output=tmp_path / "out.csv", append=True, processes=2)
+
+    append(298)
+    ocean.u[10] *= -1
+    with pytest.raises(bw.BadInput, match="snapshot 10 has other eddies"):
+        append(1, 300)
+    assert append(300).snapshot.max() == 299
+
+
 def test_a_day_that_is_missing_among_those_read_again_is_named(jobs):
     record = Record(jobs, options="--gap 2")
     record.run(0, 9)
@@ -86,8 +135,7 @@ def test_days_whose_dates_no_note_lists_are_counted(jobs):
     record = Record(jobs, shape=(16, 1, 16, 24))
     record.words = lambda first, end: ["census", *record.files[first:end], "-o eddies.csv --links links.csv"]
     record.run(0, 15, faults="")
-    for label in jobs.folder.glob(".seal-*"):
-        label.write_text(label.read_text().replace('"runs"', '"none"'))
+    forget_dates(jobs)
     remove(jobs.folder / "eddies.csv")
     record.assert_refuses("some date before 2001-01-06", *give(record, record.files, [0, 1, *range(3, 16)]))
 

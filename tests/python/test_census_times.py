@@ -108,7 +108,6 @@ def test_hours_are_appended_exactly_to_a_lone_snapshot():
         np.testing.assert_array_equal(xr.decode_cf(stored).time, times)
 
 
-@pytest.mark.known_issue("appended-hours-are-stored-as-fractions-of-days")
 def test_hours_are_appended_exactly_to_several_days():
     for stored in append_in_parts(DAYS[:2].append(pd.date_range(DAYS[2], periods=9, freq="h")), [2]):
         assert (stored.time == stored.time.round()).all()

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <blockwork/io/calendar.hpp>
 #include <filesystem>
 
 #include "census/append/timeline.hpp"
@@ -75,26 +76,37 @@ std::optional<std::string> origin_before_remaking(const Note& remade, const Note
 
 }  // namespace
 
-Appender::Appender(bool appends, std::vector<OutputPaths> paths, const Criteria& criteria,
-                   const bw::ModelOptions& options)
-    : appends_(appends),
+Appender::Appender(const std::optional<bw::detail::Basis>& basis, std::vector<OutputPaths> paths,
+                   const Criteria& criteria, const bw::ModelOptions& options, bool is_in_script)
+    : appends_(basis.has_value()),
+      is_in_script_(is_in_script),
       paths_(std::move(paths)),
       gap_(criteria.link_gap.value_or(0)),
       ignores_dates_(options.ignore_dates),
       checks_ranges_(options.outside_valid_range() == bw::OutsideValidRange::refused) {
+  const Findings findings = basis ? bw::from_bytes<Findings>(basis->facts) : Findings();
+  std::size_t next = 0;
   for (const OutputPaths& own : paths_) {
     settings_.push_back(settings_of(criteria, settings_.size(), options, own));
-    for (const auto& path : {std::optional(own.catalog), own.labels, own.links}) {
-      if (path && appends) find(*path, own.catalog, settings_.back());
+    for (const std::string& path : paths_with_notes(own)) {
+      if (appends_) take_in(findings.at(next++), path, own.catalog, settings_.back());
     }
+  }
+  // A job that was killed may have given only some of the outputs a shorter unit of time.
+  for (const auto& [path, one] : earlier_) {
+    std::array<double, 2> unit{0, 1};
+    if (one.note &&
+        bw::recount_times(unit, behind_.time_units, one.note->time_units, behind_.calendar) &&
+        unit[0] == 0 && unit[1] > 1)
+      behind_.recount(one.note->time_units);
   }
 }
 
-void Appender::find(const std::string& path, const std::string& catalog, const Settings& settings) {
-  const auto [stamp, text] = bw::detail::find_earlier_output(path);
-  earlier_[path] = {stamp, std::nullopt, catalog};
-  if (stamp.empty()) return;
-  const Note& note = earlier_[path].note.emplace(Note::parse(text, path));
+void Appender::take_in(const bw::detail::EarlierOutput& found, const std::string& path,
+                       const std::string& catalog, const Settings& settings) {
+  earlier_[path] = {found.stamp, std::nullopt, catalog};
+  if (found.stamp.empty()) return;
+  const Note& note = earlier_[path].note.emplace(Note::parse(found.note, path));
   Settings earlier = note.settings;
   if (note.is_in_range && settings.contains("ignore-valid-range"))
     earlier["ignore-valid-range"] = "";  // which would have changed nothing
@@ -150,39 +162,38 @@ Extent Appender::common_base() const {
                                                                       : behind_.now;
 }
 
-// A job that finds itself published must come to the same plan as before.
-std::optional<Extent> Appender::base_of_repeated_job(const Axes& axes) const try {
-  if (!behind_.before || !bw::detail::may_have_been_published()) return std::nullopt;
-  const Extent& before = *behind_.before;
-  for (const auto& [path, one] : earlier_) {
-    if (!one.note || one.note->now != behind_.now || one.note->before != before ||
-        one.note->input != (input_.empty() ? behind_.input : input_))
-      return std::nullopt;
+// Gives the notes the files' unit of time, and all the dates that can be known.
+void Appender::complete_notes(const Axes& axes) {
+  for (const OutputPaths& own : paths_) {
+    const std::string labels = own.labels && earlier_.at(*own.labels).note ? *own.labels : "";
+    for (const std::string& path : paths_with_notes(own)) {
+      std::optional<Note>& note = earlier_.at(path).note;
+      if (!note) continue;
+      note->recount(axes.time.units);
+      complete_runs(*note, labels, axes);
+    }
   }
-  const std::int64_t start = joining().find_start(before, axes);
-  const std::int64_t end = before.snapshots - before.overlap(gap_) + axes.snapshots - start;
-  return end == behind_.now.snapshots ? behind_.before : std::nullopt;
-} catch (const bw::BadInput&) {
-  return std::nullopt;
+  behind_ = earlier_.at(behind_path_).note.value();
 }
 
 std::int64_t Appender::snapshots_to_skip(Axes& axes) {
   if (behind_path_.empty()) {
     end_ = Extent::of(axes.snapshots, axes.time.values, gap_);
-    runs_ = runs_of(axes.time.values, axes);
+    note_times(axes.time.values, axes);
     return 0;
   }
   joining().convert_times(axes);
+  complete_notes(axes);
   const bool all_exist = std::ranges::all_of(earlier_, [](auto& one) { return !!one.second.note; });
-  const std::optional<Extent> repeated = base_of_repeated_job(axes);
-  repeats_ = repeated.has_value();
   has_telling_dates_ = !axes.time.values.empty() && !ignores_dates_;
-  base_ = all_exist && !shared_origin_ ? repeated.value_or(common_base()) : Extent();
+  base_ = all_exist && !shared_origin_ ? common_base() : Extent();
   check_outputs_agree();
-  const std::int64_t start = joining().find_start(base_, axes);
+  const auto [usual_start, doubted] = joining().find_start(base_, axes);
+  const std::int64_t start = usual_start - doubted;
+  overlap_ = base_.overlap(gap_) + doubted;
   has_skipped_ = start > 0;
   end_ = Extent::of(first_snapshot() + axes.snapshots - start,
-                    joining().join_times(base_, start, axes), gap_);
+                    joining().join_times(base_, usual_start, axes), gap_);
   check_nothing_is_dropped(axes, start);
 
   std::vector<double> times = axes.time.values;
@@ -192,24 +203,28 @@ std::int64_t Appender::snapshots_to_skip(Axes& axes) {
         std::max<std::int64_t>(std::ssize(times) - (behind_.now.snapshots - first_snapshot()), 0));
     times.insert(times.end(), axes.time.values.begin() + start, axes.time.values.end());
   }
-  runs_ = runs_of(times, axes);
+  note_times(times, axes);
   return start;
 }
 
-// Other files with the same dates are no repetition of the last append, and must not replace its
-// rows.
-bool Appender::accept_input(const Source& source, const std::string& identity) {
+// `times` are the last of the record that the job will leave.
+void Appender::note_times(std::span<const double> times, const Axes& axes) {
+  runs_ = runs_of(times, axes);
+  if (runs_.size() > 1 && std::ssize(times) == end_.snapshots)
+    dates_ = digest_of_dates(times, axes);
+}
+
+void Appender::accept_input(const Source& source, const std::string& identity) {
   std::vector<std::int64_t> numbers(identity.begin(), identity.end());
   for (const auto& [path, stamp] : source.rereadable().inspected)
     numbers.insert(numbers.end(), {stamp.bytes, stamp.modified_ns});
   input_ = digest_of(numbers);
-  if (!behind_path_.empty() && base_.snapshots == 0 && !repeats_ && !has_telling_dates_ &&
+  if (!behind_path_.empty() && base_.snapshots == 0 && !has_telling_dates_ &&
       input_ != behind_.input) {
     refuse_to_append(behind_path_,
                      "another of its outputs is missing, and without dates nothing shows that the "
                      "files have all of its snapshots; run on the whole record without --append");
   }
-  return !repeats_ || input_ == behind_.input;
 }
 
 void Appender::check_nothing_is_dropped(const Axes& axes, std::int64_t start) const {
@@ -270,6 +285,7 @@ Note Appender::note_for(std::size_t cutoff, const Input& input) const {
   if (base_.snapshots == 0) note.earlier_origin = shared_origin_.value_or(behind_.origin);
   if (appends_) note.input = input_;
   note.runs = runs_;
+  note.dates = dates_;
   for (const auto& [path, one] : earlier_) {
     if (one.note && one.note->grid != note.grid) {
       refuse_to_append(path,
@@ -293,7 +309,7 @@ void Appender::prepare(Outputs& outputs, std::size_t cutoff, const Input& input)
   if (base_.snapshots > 0) {
     const bw::TableReader catalog(paths.catalog);
     check_same_columns(catalog, file);
-    outputs.sequel = Sequel(catalog, *input.source, first_snapshot(), base_.overlap(gap_));
+    outputs.sequel = Sequel(catalog, *input.source, first_snapshot(), overlap_);
     kept_rows = outputs.sequel.kept_rows();
     const bool may_be_either = first_snapshot() > 0 && base_.times.empty() && has_skipped_;
     if (may_be_either && kept_rows == outputs.sequel.rows_before()) {
@@ -307,13 +323,14 @@ void Appender::prepare(Outputs& outputs, std::size_t cutoff, const Input& input)
   note.tracks = outputs.sequel.digest_of_tracks();
   const auto succession = [&](const std::string& path, std::int64_t kept) {
     note.catalog = way_to_catalog(path, paths.catalog);
+    if (base_.snapshots > 0) note.root = earlier_.at(path).note->root_or(earlier_.at(path).stamp);
     bw::detail::Succession made{.note = note.text(), .kept = kept};
+    if (is_in_script_) made.is_sequel = std::bind_front(is_sequel, note);
     if (appends_) {
       made.replaced_stamp = earlier_.at(path).stamp;
       Note lasting = note;
-      lasting.origin = lasting.earlier_origin = lasting.input =
-          "";                // a resume may be given copies of the files
-      lasting.runs.clear();  // and may find fewer of these in its own note than in the earlier one
+      // A resume may be given copies of the files.
+      lasting.origin = lasting.earlier_origin = lasting.input = lasting.root = "";
       made.note_in_fingerprint = lasting.text();
     }
     return made;

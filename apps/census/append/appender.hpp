@@ -5,6 +5,7 @@
 // Outputs are published one after another, so a job that is killed may leave some ahead of the
 // others. The next goes on from the one that is furthest behind, and cuts the others back to that.
 
+#include "census/append/findings.hpp"
 #include "census/append/joining.hpp"
 #include "census/atlas_options.hpp"
 #include "census/input/input.hpp"
@@ -15,15 +16,15 @@ namespace census {
 // Its calls are in the order of their use, and throw bw::BadInput.
 class Appender {
  public:
-  // `paths` has an entry for each cutoff.
-  Appender(bool appends, std::vector<OutputPaths> paths, const Criteria& criteria,
-           const bw::ModelOptions& options);
+  // `paths` has an entry for each cutoff. Only --append has a `basis`. A script that is resumed
+  // must get past a finished job, so that job's outputs stay its own when later calls extend them.
+  Appender(const std::optional<bw::detail::Basis>& basis, std::vector<OutputPaths> paths,
+           const Criteria& criteria, const bw::ModelOptions& options, bool is_in_script);
 
   std::int64_t snapshots_to_skip(Axes& axes);  // for bw::Selection
-  // `identity` stands for whatever input is not in the source's files. If this returns false, the
-  // input must be opened once more, since other snapshots are to be skipped.
-  bool accept_input(const Source& source, const std::string& identity);
-  std::int64_t first_snapshot() const { return base_.snapshots - base_.overlap(gap_); }
+  // `identity` stands for whatever input is not in the source's files.
+  void accept_input(const Source& source, const std::string& identity);
+  std::int64_t first_snapshot() const { return base_.snapshots - overlap_; }
   std::string announcement() const;
   void prepare(Outputs& outputs, std::size_t cutoff, const Input& input) const;
 
@@ -34,8 +35,10 @@ class Appender {
     std::string catalog;       // the path of the one that it goes with
   };
 
-  void find(const std::string& path, const std::string& catalog, const Settings& settings);
-  std::optional<Extent> base_of_repeated_job(const Axes& axes) const;
+  void take_in(const bw::detail::EarlierOutput& found, const std::string& path,
+               const std::string& catalog, const Settings& settings);
+  void complete_notes(const Axes& axes);
+  void note_times(std::span<const double> times, const Axes& axes);
   std::string catalog_of(const std::string& path) const;  // empty if that is gone
   Joining joining() const;
   Extent common_base() const;
@@ -44,6 +47,7 @@ class Appender {
   Note note_for(std::size_t cutoff, const Input& input) const;
 
   const bool appends_;
+  const bool is_in_script_;
   const std::vector<OutputPaths> paths_;
   const std::int64_t gap_;
   const bool ignores_dates_;
@@ -56,10 +60,11 @@ class Appender {
   std::optional<std::string> shared_origin_;
 
   Extent base_;                     // that the job goes on from
-  Extent end_;                      // and that it will reach
+  std::int64_t overlap_ = 0;        // how many of its snapshots are read again
+  Extent end_;                      // that the job will reach
   std::vector<Run> runs_;           // of the times up to that
+  std::string dates_;               // their digest, if they are uneven and all known
   std::string input_;               // its digest, once that is known
-  bool repeats_ = false;            // the job that wrote the outputs
   bool has_telling_dates_ = false;  // the files have times, and those are not ignored
   bool has_skipped_ = false;        // some snapshots of the files
 };

@@ -11,19 +11,29 @@ namespace census {
 namespace {
 
 // The files' first `count` snapshots are not added, so the output must have them.
-void refuse_strangers(const Joining& joining, const Extent& base, std::int64_t count,
-                      const Axes& axes) {
-  Timeline timeline(joining.note, joining.gap, joining.catalog, axes);
-  const std::optional<std::string> date = timeline.find_stranger(count, base.snapshots);
-  if (!date) return;
-  refuse_to_append(joining.path,
-                   fmt::format("it lacks the files' snapshot of {}, and has later ones; leave that "
-                               "one out, or run on the whole record without --append",
-                               *date));
+Joining::Start start_after(const Joining& joining, const Extent& base, std::int64_t count,
+                           const Axes& axes) {
+  const Timeline::Match match =
+      Timeline(joining.note, joining.gap, joining.catalog, axes).match(count, base.snapshots);
+  if (match.may_have_it) {
+    refuse_to_append(joining.path,
+                     fmt::format("it may lack the files' snapshot of {}, since it does not record "
+                                 "the date of one without eddies there; begin the files after that "
+                                 "one, or run on the whole record without --append",
+                                 match.stranger));
+  }
+  if (!match.stranger.empty()) {
+    refuse_to_append(joining.path,
+                     fmt::format("it lacks the files' snapshot of {}, and has later ones; leave "
+                                 "that one out, or run on the whole record without --append",
+                                 match.stranger));
+  }
+  const std::int64_t overlap = base.overlap(joining.gap);
+  return {count - overlap, std::max<std::int64_t>(match.to_read - overlap, 0)};
 }
 
 // Converting a time may have rounded it, so it is enough that the nearest has the same date.
-std::int64_t find_by_time(const Joining& joining, const Extent& base, const Axes& axes) {
+Joining::Start find_by_time(const Joining& joining, const Extent& base, const Axes& axes) {
   const std::vector<double>& times = axes.time.values;
   const std::string wanted = name_of_time(base.times.back(), axes);
   const auto distance = [&](double time) { return std::abs(time - base.times.back()); };
@@ -36,7 +46,7 @@ std::int64_t find_by_time(const Joining& joining, const Extent& base, const Axes
                     wanted, name_of_time(times.front(), axes), name_of_time(times.back(), axes)));
   }
   const std::int64_t count = nearest - times.begin() + 1;
-  refuse_strangers(joining, base, count, axes);
+  const Joining::Start start = start_after(joining, base, count, axes);
   const bool is_whole = times.front() == joining.note.first_time;
   if (count > base.snapshots || (is_whole && count < base.snapshots)) {
     refuse_to_append(joining.path,
@@ -44,18 +54,17 @@ std::int64_t find_by_time(const Joining& joining, const Extent& base, const Axes
                                  "whole record without --append",
                                  base.snapshots, wanted, count));
   }
-  return count - base.overlap(joining.gap);
+  return start;
 }
 
 // Without dates that rise, files that are enough for the whole record are taken for that.
-std::int64_t find_by_count(const Joining& joining, const Extent& base, const Axes& axes) {
+Joining::Start find_by_count(const Joining& joining, const Extent& base, const Axes& axes) {
   const std::int64_t overlap = base.overlap(joining.gap);
   for (const std::int64_t count : {base.snapshots, overlap}) {
     if (count > axes.snapshots) continue;
     if (base.times.empty() ||
         name_of_time(axes.time.values[count - 1], axes) == name_of_time(base.times.back(), axes)) {
-      refuse_strangers(joining, base, count, axes);
-      return count - overlap;
+      return start_after(joining, base, count, axes);
     }
   }
   refuse_to_append(joining.path, "the files lack its last snapshot; give the whole record");
@@ -64,6 +73,7 @@ std::int64_t find_by_count(const Joining& joining, const Extent& base, const Axe
 }  // namespace
 
 void Joining::convert_times(Axes& axes) const {
+  const bool are_converted = axes.has_converted_times || axes.time.units != note.time_units;
   if (axes.time.values.empty() != note.now.times.empty() ||
       !bw::convert_times(axes.time.values, axes.time.units, axes.calendar, note.time_units,
                          note.calendar)) {
@@ -78,24 +88,22 @@ void Joining::convert_times(Axes& axes) const {
   }
   axes.time.units = note.time_units;
   axes.calendar = note.calendar;
-  // xarray stores a lone snapshot as 0 days. The rows that are kept then hold in any unit.
-  if (note.now.snapshots == 1 && note.first_time == 0)
-    bw::make_times_exact(axes.time.values, axes.time.units, axes.calendar);
+  if (are_converted) bw::make_times_exact(axes.time.values, axes.time.units, axes.calendar);
 }
 
-std::int64_t Joining::find_start(const Extent& base, const Axes& axes) const {
+Joining::Start Joining::find_start(const Extent& base, const Axes& axes) const {
   if (base.snapshots == 0) {  // The output has more than that, which is all to be made again.
     const bool is_whole = note.now.times.empty() ? axes.snapshots == note.now.snapshots
                                                  : axes.time.values.front() == note.first_time;
-    if (is_whole) return 0;
+    if (is_whole) return {};
     refuse_to_append(path, "another of its outputs is missing; give the whole record");
   }
-  const std::int64_t start = ignores_dates || base.times.empty() ? find_by_count(*this, base, axes)
-                                                                 : find_by_time(*this, base, axes);
-  if (start >= 0) return start;
+  const Start start = ignores_dates || base.times.empty() ? find_by_count(*this, base, axes)
+                                                          : find_by_time(*this, base, axes);
+  if (start.snapshot >= 0) return start;
   refuse_to_append(
       path, fmt::format("--gap {} needs its last {} snapshots; begin the files {} earlier", gap,
-                        base.overlap(gap), -start));
+                        base.overlap(gap), -start.snapshot));
 }
 
 std::vector<double> Joining::join_times(const Extent& base, std::int64_t start, Axes& axes) const {
@@ -104,8 +112,10 @@ std::vector<double> Joining::join_times(const Extent& base, std::int64_t start, 
   const std::int64_t shift = start - std::ssize(times);
   times.insert(times.end(), axes.time.values.begin() + start, axes.time.values.end());
   if (ignores_dates) return times;
-  axes.time_gaps = bw::gaps_in_time(times, axes.time.units);
-  for (std::int64_t& snapshot : axes.time_gaps) snapshot += shift;
+  std::erase_if(axes.time_gaps, [&](std::int64_t snapshot) { return snapshot > start; });
+  for (const std::int64_t snapshot : bw::gaps_in_time(times, axes.time.units)) {
+    if (snapshot + shift > start) axes.time_gaps.push_back(snapshot + shift);
+  }
   return times;
 }
 

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <blockwork/io/calendar.hpp>
 #include <nlohmann/json.hpp>
 
 namespace census {
@@ -45,6 +46,25 @@ Extent Extent::of(std::int64_t snapshots, std::span<const double> times, std::in
   return extent;
 }
 
+std::string Note::root_or(const std::string& edition) const {
+  return root.empty() ? digest_of(edition) : root;
+}
+
+void Note::recount(const std::string& units) {
+  if (units == time_units) return;
+  const auto convert = [&](std::span<double> times) {
+    bw::recount_times(times, time_units, units, calendar);
+  };
+  convert({&first_time, 1});
+  convert(now.times);
+  if (before) convert(before->times);
+  for (Run& run : runs) {
+    convert({&run.first, 1});
+    convert({&run.step, 1});
+  }
+  time_units = units;
+}
+
 std::string Note::text() const {
   nlohmann::json all = *this;
   all["format"] = note_format;
@@ -53,6 +73,8 @@ std::string Note::text() const {
   if (!origin.empty()) all["origin"] = origin;
   if (!earlier_origin.empty()) all["earlier_origin"] = earlier_origin;
   if (!input.empty()) all["input"] = input;
+  if (!root.empty()) all["root"] = root;
+  if (!dates.empty()) all["dates"] = dates;
   if (is_in_range) all["in_range"] = true;
   // A CSV in a bucket has room for a note of 1,500 bytes.
   std::int64_t room = 1480 - std::ssize(without_blanks(all));
@@ -77,6 +99,8 @@ Note Note::parse(const std::string& text, const std::string& path) try {
   note.is_in_range = all.value("in_range", false);
   note.earlier_origin = all.value("earlier_origin", "");
   note.input = all.value("input", "");
+  note.root = all.value("root", "");
+  note.dates = all.value("dates", "");
   for (const auto& run : all.value("runs", nlohmann::json::array()))
     note.runs.push_back({run.at(0), run.at(1), run.at(2)});
   if (is_sound(note.now) && fit_in(note.runs, note.now.snapshots) &&
@@ -98,6 +122,10 @@ std::string digest_of(std::span<const std::int64_t> numbers) {
       hash = (hash ^ (number >> shift & 0xff)) * 0x100'0000'01b3;
   }
   return fmt::format("{:016x}", hash);
+}
+
+std::string digest_of(std::string_view text) {
+  return digest_of(std::vector<std::int64_t>(text.begin(), text.end()));
 }
 
 // Coordinates count as floats, since files of one record may store them in either type.

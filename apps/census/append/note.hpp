@@ -50,14 +50,20 @@ struct Note {
   std::string origin{};   // only if there are such: a digest of the input of the first census
   std::string earlier_origin{};  // only if the job made all outputs again: the one that they had
   std::string input{};           // a digest of the input of the job that wrote it
+  std::string root{};            // only if --append has extended it: stands for its first edition
+  std::string dates{};           // a digest of all its dates, if they are known
   std::vector<Run> runs{};       // the times of the last snapshots; the text has as many as fit
   bool is_in_range = false;      // whether all values are known to lie within their valid ranges
 
+  // `edition` is the id of the output that has this note.
+  std::string root_or(const std::string& edition) const;
+  void recount(const std::string& units);  // which are shorter, and have the same epoch
   std::string text() const;
   static Note parse(const std::string& text, const std::string& path);  // throws bw::BadInput
 };
 
 std::string digest_of(std::span<const std::int64_t> numbers);
+std::string digest_of(std::string_view text);
 std::string describe_grid(const Axes& axes);
 
 [[noreturn]] void refuse_to_append(const std::string& path, const std::string& why);

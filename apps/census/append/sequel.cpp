@@ -32,6 +32,7 @@ std::int64_t rows_before_id(const bw::TableReader& table, std::int64_t id) {
 Sequel::Sequel(const bw::TableReader& catalog, const Source& source, std::int64_t first_snapshot,
                std::int64_t overlap)
     : path_(catalog.path()),
+      dates_(source.axes().dates),
       first_snapshot_(first_snapshot),
       overlap_(overlap),
       snapshot_cells_(per_snapshot(source.axes().shape())),
@@ -94,9 +95,10 @@ void Sequel::check_overlap(std::span<const Row> rows, const bw::Box& bounds) con
         std::all_of(begin, end, [&](const Row& row) { return is_same(row, index++); })) {
       continue;
     }
-    refuse_to_append(path_, fmt::format("its snapshot {} has other eddies than the files now give; "
-                                        "run on the whole record without --append",
-                                        first_snapshot_ + t));
+    refuse_to_append(
+        path_, fmt::format("its snapshot {} has other eddies than the files now give{}; "
+                           "run on the whole record without --append",
+                           first_snapshot_ + t, dates_.empty() ? "" : " for " + dates_.at(t)));
   }
 }
 

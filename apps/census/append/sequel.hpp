@@ -36,6 +36,7 @@ class Sequel {
   bool is_same(const Row& row, std::size_t index) const;
 
   std::string path_;
+  std::vector<std::string> dates_;  // of the job's snapshots, if they have any
   std::int64_t first_snapshot_ = 0;
   std::int64_t overlap_ = 0;
   std::int64_t snapshot_cells_ = 0;

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <blockwork/io/calendar.hpp>
+#include <blockwork/io/dataset.hpp>
 
 namespace census {
 namespace {
@@ -31,6 +32,15 @@ std::int64_t read_names(const bw::TableReader& catalog, std::int64_t first, std:
     }
   }
   return snapshots.front();
+}
+
+std::vector<double> times_of_labels(const std::string& path, const Axes& axes) {
+  const bw::Variable time = bw::Dataset({path}).files().front().variable("time");
+  const auto stored = time.sample<double>(bw::Box{{0}, time.shape()});
+  std::vector<double> times(stored.values().begin(), stored.values().end());
+  if (const std::string units = time.info().text("units"); units != axes.time.units)
+    bw::recount_times(times, units, axes.time.units, axes.calendar);
+  return times;
 }
 
 }  // namespace
@@ -62,6 +72,22 @@ std::vector<double> times_in(const std::vector<Run>& runs) {
   return times;
 }
 
+std::string digest_of_dates(std::span<const double> times, const Axes& axes) {
+  std::string names;
+  for (const double time : times) names += name_of_time(time, axes) + ",";
+  return digest_of(names);
+}
+
+void complete_runs(Note& note, const std::string& labels, const Axes& axes) {
+  const std::size_t count = note.now.snapshots;
+  if (note.now.times.empty() || times_in(note.runs).size() == count) return;
+  std::vector<double> times = axes.time.values;
+  if (note.dates.empty() || times.size() < count ||
+      digest_of_dates(std::span(times).first(count), axes) != note.dates)
+    times = labels.empty() ? std::vector<double>() : times_of_labels(labels, axes);
+  if (times.size() >= count) note.runs = runs_of(std::span(times).first(count), axes);
+}
+
 Timeline::Timeline(const Note& note, std::int64_t gap, std::string catalog, const Axes& axes)
     : axes_(axes),
       catalog_(std::move(catalog)),
@@ -73,6 +99,7 @@ Timeline::Timeline(const Note& note, std::int64_t gap, std::string catalog, cons
   // A note without runs still has the few times of its extent.
   const std::vector<double>& few = note.now.times;
   if (few.empty() || names_.empty()) return;
+  names_.front() = name_of_time(note.first_time, axes);
   names_.back() = name_of_time(few.back(), axes);
   std::int64_t snapshot = note.now.snapshots - note.now.overlap(gap);
   for (auto time = few.rbegin() + 1; time != few.rend() && snapshot >= 0; ++time)
@@ -94,18 +121,25 @@ void Timeline::read_back_to(std::int64_t snapshot) {
   }
 }
 
-std::optional<std::string> Timeline::find_stranger(std::int64_t count, std::int64_t snapshots) {
-  for (std::int64_t end = snapshots; count > 0 && !axes_.time.values.empty();) {
-    const std::string name = name_of_time(axes_.time.values[--count], axes_);
+Timeline::Match Timeline::match(std::int64_t count, std::int64_t snapshots) {
+  Match found;
+  for (std::int64_t index = count - 1, end = snapshots; index >= 0 && !axes_.time.values.empty();
+       --index) {
+    const std::string name = name_of_time(axes_.time.values[index], axes_);
     std::int64_t place = end - 1;
     for (; place >= 0; --place) {  // The files may lack some that the output has.
       read_back_to(place);
       if (names_[place] == name) break;
     }
-    if (place < 0 && (end == 0 || !names_[end - 1].empty())) return name;
-    end = place < 0 ? end - 1 : place;
+    if (place < 0) {
+      place = end - 1;
+      if (place < 0 || !names_[place].empty()) return {.stranger = name};
+      if (count - index != snapshots - place) return {.stranger = name, .may_have_it = true};
+      found.to_read = count - index;
+    }
+    end = place;
   }
-  return std::nullopt;
+  return found;
 }
 
 std::optional<std::string> Timeline::find_missing(std::int64_t first, std::int64_t start) {

@@ -4,6 +4,7 @@
 // earlier output is never written to, so it stays whole until the new one takes its name. See
 // journal/appending.md. Link with Blockwork::io.
 
+#include <blockwork/options.hpp>
 #include <blockwork/output.hpp>
 
 namespace bw::detail {
@@ -23,10 +24,13 @@ struct Succession {
   // and fails if the output has been removed since.
   std::optional<std::string> replaced_stamp{};
   // So many of that one's rows come first; for a field, positions along its first dimension. They
-  // must have the same columns or variables. In Parquet, only a table of int64 can keep a part of a
-  // row group.
+  // must have the same columns or variables, but times may get a shorter unit. In Parquet, only a
+  // table of int64 can keep a part of a row group.
   std::int64_t kept = 0;
   std::optional<std::string> note_in_fingerprint{};  // in place of `note`
+  // Whether an output with `note` extends the edition that this job has published. If so, it still
+  // counts as this job's, and a resume keeps it.
+  std::function<bool(const std::string& edition, const std::string& note)> is_sequel{};
 };
 
 // For a table or a field, once it has been declared, and before it is given to the job.
@@ -35,7 +39,11 @@ void set_succession(Output& output, Succession succession);
 // That output, which may be a TailFile too, records this value in place of the job's.
 void record_own_setting(Output& output, const std::string& name, const std::string& value);
 
-// Whether another launch or machine may have published the job that this process is about to run.
-bool may_have_been_published();
+// The facts of the Basis (plan.hpp) with that topic, if another launch or machine has come to
+// publish the job that this process is about to plan.
+std::optional<Bytes> earlier_basis(const RunOptions& options, const std::string& topic);
+
+// Whether `blockwork slurm` runs this process. A script that is requeued gives its commands again.
+bool is_in_batch_script();
 
 }  // namespace bw::detail

@@ -34,6 +34,11 @@ bool convert_times(std::span<double> times, const std::string& units, const std:
 // which they are whole, from the same epoch. Returns the factor by which the numbers grew.
 double make_times_exact(std::span<double> times, std::string& units, const std::string& calendar);
 
+// Converts earlier times to the units that make_times_exact() has chosen for later ones. A time
+// that is whole but for rounding becomes whole. Returns false as convert_times() does.
+bool recount_times(std::span<double> times, const std::string& units, const std::string& new_units,
+                   const std::string& calendar);
+
 // The snapshots that follow a gap, before which every track ends. A gap is a step of over five
 // times the median of the (up to nine) steps before it, so later snapshots never change the answer.
 // Times may rise or fall. Steps of 0, to or from NaN, or against the first step are passed over.

@@ -134,7 +134,11 @@ class ArrayTable final : public TableBase {
   std::unique_ptr<OutputWriter> open_with_kept_rows(const std::string& attempt) {
     const EarlierArrays earlier(destination());
     const std::int64_t rows = destination().succession().kept;
-    const std::int64_t chunks = destination().format() == Format::zarr ? rows / max_chunk_rows : 0;
+    const bool keeps_chunks =
+        destination().format() == Format::zarr &&
+        std::ranges::none_of(description_.arrays,
+                             std::bind_front(&EarlierArrays::is_recounted, &earlier));
+    const std::int64_t chunks = keeps_chunks ? rows / max_chunk_rows : 0;
     std::unique_ptr<OutputWriter> writer = open_after(attempt, chunks);
     for (std::int64_t first = chunks * max_chunk_rows; first < rows; first += max_chunk_rows) {
       const std::int64_t end = std::min(rows, first + max_chunk_rows);

@@ -61,6 +61,7 @@ class Destination {
   Edition found() const;
   std::vector<Edition> drafts() const;
   void allow(Replaceable replaceable) { allowed_ = std::move(replaceable); }
+  const std::set<std::string>& ids_of_drafts() const { return drafts_; }
   void add_draft(std::string id) const { drafts_.insert(std::move(id)); }
   // `edition` is empty for a vacant name. Replacing the equal of a draft loses nothing.
   bool may_replace(const std::string& edition, bool is_lent = false) const;

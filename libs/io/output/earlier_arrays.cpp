@@ -2,10 +2,19 @@
 
 #include <fmt/format.h>
 
+#include <blockwork/io/calendar.hpp>
+
 #include "base/threads.hpp"
 #include "io/output/chunk_grid.hpp"
 
 namespace bw::io {
+namespace {
+
+std::string text_in(const Attributes& attributes, const std::string& name) {
+  return attributes.contains(name) ? attributes.at(name).text : "";
+}
+
+}  // namespace
 
 EarlierArrays::EarlierArrays(const Destination& destination)
     : destination_(destination),
@@ -32,6 +41,14 @@ Coords EarlierArrays::chunk_shape(const std::string& name) const {
   return open(name).chunk_shape();
 }
 
+bool EarlierArrays::is_recounted(const ArrayDescription& array) const {
+  const VariableInfo* const earlier = file_->find(array.name);
+  const std::string units = text_in(array.attributes, "units");
+  return earlier != nullptr && array.type == element_type(DataType::float64) &&
+         units != text_in(earlier->attributes, "units") &&
+         format_date(0, units, text_in(array.attributes, "calendar"));
+}
+
 Bytes EarlierArrays::values(const ArrayDescription& array, std::int64_t first,
                             std::int64_t end) const {
   const StoredArray stored = open(array);
@@ -44,6 +61,11 @@ Bytes EarlierArrays::values(const ArrayDescription& array, std::int64_t first,
     copy_cells(box.intersect(wanted), box, decoded.data(), wanted, all.data(), array.type.bytes);
     destination_.count_progress();
   }
+  if (is_recounted(array) &&
+      !recount_times({reinterpret_cast<double*>(all.data()), all.size() / sizeof(double)},
+                     text_in(file_->find(array.name)->attributes, "units"),
+                     text_in(array.attributes, "units"), text_in(array.attributes, "calendar")))
+    refuse(file_->path(), fmt::format("'{}' has other units", array.name));
   return all;
 }
 

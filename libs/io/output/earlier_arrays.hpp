@@ -16,7 +16,11 @@ class EarlierArrays {
 
   Coords chunk_shape(const std::string& name) const;
 
-  // The stored values from `first` up to `end` of an array that has one dimension.
+  // Whether it holds times that are now counted in another unit, so that no chunk can be kept.
+  bool is_recounted(const ArrayDescription& array) const;
+
+  // The values from `first` up to `end` of an array that has one dimension, as they are to be
+  // stored.
   Bytes values(const ArrayDescription& array, std::int64_t first, std::int64_t end) const;
 
   // These two are for a field. The first puts the kept positions before those of `dataset`, and the

@@ -21,7 +21,8 @@ inline Attributes without_remarks(Attributes attributes) {
 struct OutputSummary {
   std::int64_t rows = 0;
   std::string stamp;
-  bool is_amended = false;  // by `finish`
+  bool is_amended = false;         // by `finish`
+  std::set<std::string> drafts{};  // their ids
 };
 
 // What tables and fields have in common, in every format. `Interface` is Output or derives from it.
@@ -94,21 +95,24 @@ class StagedOutput : public Interface,
   void clean_up(bool is_over) noexcept final { destination_.area().leave(is_over); }
 
   Bytes summary() const final {
-    return to_bytes(
-        OutputSummary{row_count_, destination_.stamp(), amended_stamp_ == destination_.stamp()});
+    return to_bytes(OutputSummary{row_count_, destination_.stamp(),
+                                  amended_stamp_ == destination_.stamp(),
+                                  destination_.ids_of_drafts()});
   }
 
   void set_summary(const Bytes& bytes) final {
     auto summary = from_bytes<OutputSummary>(bytes);
     row_count_ = summary.rows;
     if (summary.is_amended) amended_stamp_ = summary.stamp;
-    destination_.set_stamp(std::move(summary.stamp));
+    destination_.set_stamp(stamp_of_sequel(destination_, summary.drafts).value_or(summary.stamp));
+    for (const std::string& id : summary.drafts) destination_.add_draft(id);
   }
 
   bool is_published(const Bytes& summary) const final {
     const std::optional<Occupant> occupant = destination_.area().occupant();
     const std::string stamp = occupant ? occupant->stamp : "";
-    return !stamp.empty() && stamp == from_bytes<OutputSummary>(summary).stamp;
+    const auto own = from_bytes<OutputSummary>(summary);
+    return !stamp.empty() && (stamp == own.stamp || stamp_of_sequel(destination_, own.drafts));
   }
 
   std::string recorded_seal() const final {
@@ -118,7 +122,9 @@ class StagedOutput : public Interface,
 
   Bytes summary_of_draft() const final {
     const std::string& stamp = destination_.stamp_of_draft();
-    return stamp.empty() ? Bytes() : to_bytes(OutputSummary{row_count_, stamp, false});
+    return stamp.empty()
+               ? Bytes()
+               : to_bytes(OutputSummary{row_count_, stamp, false, destination_.ids_of_drafts()});
   }
 
   bool is_occupied() const final {

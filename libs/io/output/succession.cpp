@@ -28,6 +28,23 @@ bool has_own_note(const Destination& destination) try {
 
 }  // namespace
 
+std::optional<std::string> stamp_of_sequel(const Destination& destination,
+                                           const std::set<std::string>& drafts) try {
+  const auto& is_sequel = destination.succession().is_sequel;
+  if (!is_sequel || drafts.empty()) return std::nullopt;
+  const std::optional<Occupant> occupant = destination.area().occupant();
+  if (!occupant || !occupant->obstacle.empty()) return std::nullopt;
+  const std::string edition = occupant->edition();
+  if (edition.empty() || drafts.contains(edition)) return std::nullopt;
+  const std::string note = note_of(destination, *occupant);
+  const bool extends =
+      std::ranges::any_of(drafts, [&](const std::string& id) { return is_sequel(id, note); });
+  if (!extends || !occupant->is_intact(Scrutiny::at_the_start)) return std::nullopt;
+  return occupant->stamp;
+} catch (const BadInput&) {
+  return std::nullopt;
+}
+
 // An output with this job's note may be that of the same append. That is known once the draft is
 // sealed: the two must then be equal.
 void copy_earlier_output(const Destination& destination, const std::function<void()>& copy) try {

@@ -19,6 +19,11 @@ class Successor {
   ~Successor() = default;
 };
 
+// The stamp of what has the output's name, if that extends one of these drafts: see
+// Succession::is_sequel.
+std::optional<std::string> stamp_of_sequel(const Destination& destination,
+                                           const std::set<std::string>& drafts);
+
 // Calls `copy` if the output keeps anything. That reads the earlier output as if it were input.
 void copy_earlier_output(const Destination& destination, const std::function<void()>& copy);
 

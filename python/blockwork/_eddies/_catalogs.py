@@ -71,6 +71,8 @@ def _from_columns(catalog: Catalog) -> "pandas.DataFrame":
 def _from_file(catalog: Catalog) -> "pandas.DataFrame":
     with _read_back.as_published(os.fsdecode(catalog.path), catalog.summary) as held:
         table = {".csv": _read_csv, ".parquet": _read_parquet}.get(Path(held).suffix, _read_variables)(held)
+    if len(table) > catalog.rows:  # The script is being resumed, and a later call has extended the catalog.
+        table = table.iloc[:catalog.rows].copy()
     if "date" in table and catalog.has_timestamps:
         table["date"] = _as_dates(table["date"])
     return table

@@ -91,7 +91,7 @@ class Launcher final : PublisherHost {
         job_(world.jobs[job]),
         output_(std::make_shared<SharedPath>(world, job)),
         attempts_({output_}, "ash", 0),
-        seen_{.launcher = NodeInstanceId(world.random()), .members{std::in_place}},
+        seen_{.launcher = NodeInstanceId(world.random()), .members = std::set<NodeInstanceId>()},
         publisher_({.machine = "ash",
                     .epoch = Epoch(1),
                     .is_first_holder = true,

@@ -1,0 +1,77 @@
+#include "census/append/findings.hpp"
+
+#include <algorithm>
+#include <filesystem>
+
+namespace census {
+namespace {
+
+using bw::detail::EarlierOutput;
+
+std::optional<Note> parsed(const std::string& text) try {
+  return Note::parse(text, "");
+} catch (const bw::BadInput&) {
+  return std::nullopt;
+}
+
+// Machines may have the files in other folders.
+std::string topic_of(const std::vector<std::string>& paths) {
+  std::string names;
+  for (const std::string& path : paths) {
+    const std::string bare =
+        path.find("://") == std::string::npos ? path : path.substr(0, path.find('?'));
+    names += (std::filesystem::path(bare) / "").parent_path().filename() / "";
+  }
+  return digest_of(names);
+}
+
+bool is_appended(const EarlierOutput& output) {
+  return parsed(output.note).value_or(Note()).before.has_value();
+}
+
+bool is_of_same_record(const EarlierOutput& earlier, const EarlierOutput& now) {
+  const auto root_of = [](const EarlierOutput& output) {
+    return parsed(output.note).value_or(Note()).root_or(output.stamp);
+  };
+  return earlier.stamp.empty() || root_of(earlier) == root_of(now);
+}
+
+}  // namespace
+
+std::vector<std::string> paths_with_notes(const OutputPaths& paths) {
+  std::vector<std::string> all{paths.catalog};
+  if (paths.labels) all.push_back(*paths.labels);
+  if (paths.links) all.push_back(*paths.links);
+  return all;
+}
+
+// The outputs are looked at first. If the job has changed any by then, it has kept its basis.
+bw::detail::Basis find_basis(const std::vector<OutputPaths>& paths, std::vector<std::string> inputs,
+                             const bw::RunOptions& options) {
+  Findings now;
+  for (const OutputPaths& own : paths) {
+    for (const std::string& path : paths_with_notes(own)) {
+      now.push_back(bw::detail::find_earlier_output(path));
+      inputs.push_back(path);
+    }
+  }
+  bw::detail::Basis basis{topic_of(inputs), bw::to_bytes(now)};
+  if (std::ranges::none_of(now, is_appended)) return basis;
+  const std::optional<bw::Bytes> kept = bw::detail::earlier_basis(options, basis.topic);
+  if (!kept) return basis;
+  // After --from-start, the program's earlier jobs may have begun another record. A job that found
+  // an output missing has begun one itself.
+  const auto first = bw::from_bytes<Findings>(*kept);
+  if (std::ranges::count(first, "", &EarlierOutput::stamp) > 0 ||
+      std::ranges::equal(first, now, is_of_same_record))
+    basis.facts = *kept;
+  return basis;
+}
+
+bool is_sequel(const Note& own, const std::string& own_edition, const std::string& later) {
+  const std::optional<Note> note = parsed(later);
+  return note && !note->root.empty() && note->root == own.root_or(own_edition) &&
+         note->before.value_or(Extent()).snapshots >= own.now.snapshots;
+}
+
+}  // namespace census

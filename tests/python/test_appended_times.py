@@ -1,0 +1,56 @@
+"""A record that counts days gets a shorter unit when hours are appended, as a run over all its files would."""
+
+import netCDF4
+import numpy as np
+import pytest
+import xarray as xr
+from test_census_append import FORMATS, Record
+
+import blockwork as bw
+
+
+def days_and_then_hours(jobs, table, field):
+    record = Record(jobs, table, field, shape=(6, 1, 30, 40))
+    for hour in 3, 4, 5:
+        with netCDF4.Dataset(record.files[hour], "a") as file:
+            file["time"].units, file["time"][:] = "hours since 2001-01-04", hour + 1
+    for day in 0, 1, 2:
+        with netCDF4.Dataset(record.files[day], "a") as file:
+            file["time"].units, file["time"][:] = "days since 1950-01-01", 18628 + day
+    return record
+
+
+@pytest.mark.parametrize("table, field", FORMATS)
+def test_the_earlier_times_are_counted_anew(jobs, table, field):
+    record = days_and_then_hours(jobs, table, field)
+    for first, end in (0, 3), (2, 4), (3, 5), (0, 6):
+        record.run(first, end)
+    record.assert_reaches(6)
+    assert (record.read()[2].time - 18628 * 24).values.tolist() == [0, 24, 48, 76, 77, 78]
+
+
+@pytest.mark.parametrize("resumes", [False, True])
+def test_also_if_a_killed_append_has_changed_the_unit_of_only_some_outputs(jobs, resumes):
+    record = days_and_then_hours(jobs, "nc", "nc")
+    record.run(0, 3, faults="")
+    killed = record.start(2, 5, faults="DRAFT_DIE_AT_EXCHANGE=2")
+    assert killed.wait() < 0
+    catalog, _, labels = record.read()
+    assert catalog.time.units != labels.time.units
+    (jobs.resume(killed) if resumes else record.start(2, 5)).outcome()
+    record.assert_reaches(5)
+
+
+def test_and_in_the_full_chunks_of_a_store(tmp_path):
+    noise = np.random.default_rng(0).normal(0, .1, (2, 3, 700, 900)).astype("f4")
+    times = np.array(["2020-01-01", "2020-01-02", "2020-01-03T01"], "M8[ns]")
+    sea = xr.Dataset({name: (("time", "lat", "lon"), cells) for name, cells in zip("uv", noise)},
+                     {"time": times, "lat": ("lat", np.linspace(10, 45, 700), {"units": "degrees_north"}),
+                      "lon": ("lon", np.linspace(0, 45, 900), {"units": "degrees_east"})})
+    for name, part in ("a", slice(2)), ("b", slice(2, 3)):
+        sea.isel(time=part).to_netcdf(tmp_path / f"{name}.nc")
+        bw.census(str(tmp_path / "?.nc"), output=tmp_path / "out.zarr", append=True, smooth=0, min_cells=1, sigma=.01,
+                  processes=2)
+    stored = xr.load_dataset(tmp_path / "out.zarr", decode_times=False)
+    assert (stored.snapshot < 1).sum() < 1 << 17 < (stored.snapshot < 2).sum()
+    np.testing.assert_array_equal(stored.time, np.array([0, 24, 49])[stored.snapshot])

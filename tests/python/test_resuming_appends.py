@@ -1,0 +1,85 @@
+"""A script that makes a catalog and extends it can be resumed, and its finished calls give what they gave before."""
+
+import shutil
+from pathlib import Path
+
+import pytest
+from harness import BLOCKWORK, blockwork, words
+from scripts import printed
+from test_census_append import FORMATS, Record, contents
+from test_resuming_series import fail_here, in_the_folder_of_the_jobs, resumed_on_nodes  # noqa: F401
+
+
+def script_for(record, first_appends=False):
+    catalog, links, labels = (record.at + name for name in record.names)
+    return f"""
+def census(first, end, append=True):
+    table = bw.census([f"day{{day:02}}.nc" for day in range(first, end)], output="{catalog}", links="{links}",
+                      labels="{labels}", append=append)
+    return int(table.snapshot.max())
+
+ends = [census(0, 2, {first_appends}), census(1, 3), census(1, 3), census(0, 5)]
+fail_once()
+print(*ends, census(4, 6))
+"""
+
+
+def short_record(jobs, *formats, **more):
+    return Record(jobs, *formats, shape=(6, 1, 30, 40), **more)
+
+
+@pytest.mark.parametrize("table, field", FORMATS)
+def test_a_script_is_resumed_although_it_has_extended_its_own_catalog(jobs, table, field):
+    record = short_record(jobs, table, field)
+    fail_here(script_for(record, first_appends=table == field), "--dir", "job")
+    for _ in range(2):
+        assert printed(jobs, ["resume", "job"]) == "1 2 2 4 5\n"
+    record.assert_reaches(6)
+
+
+def test_so_it_is_on_separate_machines(jobs):
+    record = short_record(jobs)
+    assert resumed_on_nodes(jobs, script_for(record)) == "1 2 2 4 5\n"
+    record.assert_reaches(6)
+
+
+@pytest.mark.parametrize("table, field", FORMATS[:2])
+def test_and_in_a_bucket(jobs, s3, table, field):
+    fail_here(script_for(short_record(jobs, table, field, at="s3://bucket/")), "--dir", "job")
+    assert printed(jobs, ["resume", "job"]) == "1 2 2 4 5\n"
+
+
+def test_it_can_be_started_again_too(jobs):
+    record = short_record(jobs)
+    fail_here(script_for(record), "--dir", "job")
+    assert printed(jobs, ["resume", "--from-start", "job"]) == "1 2 2 4 5\n"
+    record.assert_reaches(6)
+
+
+def test_another_record_with_the_same_days_is_not_taken_for_the_scripts_own(jobs):
+    record = short_record(jobs)
+    fail_here(script_for(record), "--dir", "job")
+    record.files[0] = Path(shutil.copy(record.files[0], "other.nc"))
+    record.run(0, 2, "")
+    record.run(1, 5)
+    confirmed = contents(jobs.folder, record.names)
+    resumed = blockwork("resume job")
+    assert resumed.returncode == 1 and "no longer what this call wrote" in resumed.stderr, resumed.stderr
+    assert contents(jobs.folder, record.names) == confirmed
+
+
+def test_a_node_appends_nothing_if_nothing_is_new(jobs, start_node):
+    record = short_record(jobs)
+    record.run(0, 2)
+    record.run(1, 3)
+    node = start_node("a", [BLOCKWORK, *words(*record.words(1, 3), "--append")], machines=1, processes=1)
+    assert node.wait() == 0 and "appending 0 " in node.stderr, node.stderr
+
+
+def test_but_one_that_comes_back_to_a_published_append_has_its_plan(jobs, start_node):
+    record = short_record(jobs)
+    record.run(0, 2)
+    for _ in range(2):
+        node = start_node("a", [BLOCKWORK, *words(*record.words(1, 3), "--append")], machines=1, processes=1)
+        assert node.wait() == 0 and "appending 1 " in node.stderr, node.stderr
+    record.assert_reaches(3)
