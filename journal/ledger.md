@@ -120,4 +120,4 @@ after 4 s without renewing it, and a store checks its lease before it creates or
 The raw figures of these four runs were not kept.
 
 **This has not been run on NFS, Lustre or FUSE.** It has run only under `tests/cluster/shared_fs.cpp`, which follows our reading
-of their clients. A mount whose locks work only within each machine (Lustre's `localflock`) cannot be told from a sound one.
+of their clients. A mount whose locks work only within each machine (Lustre's `localflock`) was at first [taken for a sound one](bugs/local-locks-keep-out-no-other-machine.md).

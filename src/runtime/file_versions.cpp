@@ -3,7 +3,6 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <sys/stat.h>
-#include <sys/sysmacros.h>
 #include <sys/vfs.h>
 #include <unistd.h>
 
@@ -21,6 +20,7 @@
 #include "core/hash.hpp"
 #include "objects/shared.hpp"
 #include "runtime/input.hpp"
+#include "storage/mounts.hpp"
 
 namespace bw::detail {
 namespace {
@@ -38,15 +38,10 @@ constexpr std::array<std::uint32_t, 3> shared_kinds_without_inodes{0xff534d42 /*
 
 // As the images and overlays of containers are.
 bool is_local_fuse(dev_t device) {
-  const std::string number = fmt::format(" {}:{} ", major(device), minor(device));
-  std::ifstream mounts("/proc/self/mountinfo");
-  for (std::string line; std::getline(mounts, line);) {
-    if (line.find(number) == std::string::npos) continue;
-    return std::ranges::any_of(
-        std::array{" - fuseblk ", " - fuse.fuse-overlayfs ", " - fuse.squashfuse", " - fuse.ext4 "},
-        [&](const char* kind) { return line.find(kind) != std::string::npos; });
-  }
-  return false;
+  const std::string mount = storage::describe_mount(device);
+  return std::ranges::any_of(
+      std::array{"fuseblk ", "fuse.fuse-overlayfs ", "fuse.squashfuse", "fuse.ext4 "},
+      [&](const char* kind) { return mount.starts_with(kind); });
 }
 
 // The machine that serves the input by NFS has it on a local disk, and yet it is no copy.

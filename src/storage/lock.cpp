@@ -8,6 +8,8 @@
 #include <fstream>
 #include <sstream>
 
+#include "storage/mounts.hpp"
+
 namespace bw::storage {
 namespace {
 
@@ -85,6 +87,17 @@ bool waits_out_holder(const Path& file, Duration expiry) {
   }
 }
 
+// Such locks seem to work, but keep out nobody on another machine. NFS shows `nolock` like this
+// too.
+bool has_only_local_locks(const File& file) {
+  struct stat about {};
+  if (::fstat(file.fd(), &about) != 0) return false;
+  const std::string mount = describe_mount(about.st_dev);
+  return std::ranges::any_of(
+      std::array{",localflock", ",local_lock=all", ",local_lock=posix"},
+      [&](const char* option) { return mount.find(option) != std::string::npos; });
+}
+
 }  // namespace
 
 std::unique_ptr<Lease> Lease::acquire(const Path& path, Duration expiry) {
@@ -135,12 +148,10 @@ Lock::Lock(const Path& path) : path_(path), file_(path, O_RDWR | O_CREAT) {
   // Not flock(2): that would pass to forked children, and outlive a killed parent.
   const struct flock whole = {.l_type = F_WRLCK, .l_whence = SEEK_SET};
   const Clock::time_point deadline = Clock::now() + Timeouts::process_exits;
+  bool has_locks = true;
   while (::fcntl(file_.fd(), F_SETLK, &whole) != 0) {
-    if (errno != EAGAIN && errno != EACCES) {
-      lease_ = Lease::acquire(path);
-      if (!lease_) file_ = {};
-      return;
-    }
+    has_locks = errno == EAGAIN || errno == EACCES;
+    if (!has_locks) break;
     if (Clock::now() > deadline) {
       errno = EBUSY;
       file_ = {};
@@ -148,6 +159,9 @@ Lock::Lock(const Path& path) : path_(path), file_(path, O_RDWR | O_CREAT) {
     }
     std::this_thread::sleep_for(Timeouts::lock_poll);
   }
+  if (has_locks && !has_only_local_locks(file_)) return;
+  lease_ = Lease::acquire(path);
+  if (!lease_) file_ = {};
 }
 
 bool Lock::is_held() const {

@@ -1,7 +1,8 @@
 #pragma once
 
 // Keeps two processes from using one directory. Some shared file systems have no locks, such as
-// Lustre when it is mounted without `flock`. There a lease takes the lock's place.
+// Lustre when it is mounted without `flock`, or have some that hold only within one machine. There
+// a lease takes the lock's place.
 
 #include <memory>
 #include <thread>

@@ -2,6 +2,8 @@
 // variable SHARED_FS picks them:
 //
 //   no-locks  fcntl has no locks, as on Lustre mounted without `flock`.
+//   localflock  Every lock is granted, as if its holder were on another machine. The file "mounts"
+//             takes the place of the table of mounts.
 //   lookups   A ledger's record that was found absent stays so for stat and open, until this
 //   process
 //             tries to make that name. FUSE does so with a `negative_timeout`.
@@ -89,7 +91,13 @@ int fcntl(int file, int command, ...) {
     errno = ENOSYS;
     return -1;
   }
+  if (has("localflock") && command == F_SETLK) return 0;
   return original(fcntl, "fcntl")(file, command, argument);
+}
+
+FILE* fopen64(const char* path, const char* mode) {
+  const bool is_table = has("localflock") && std::strcmp(path, "/proc/self/mountinfo") == 0;
+  return original(fopen64, "fopen64")(is_table ? "mounts" : path, mode);
 }
 
 int stat(const char* path, struct stat* status) noexcept {

@@ -1,5 +1,7 @@
 """The ledger and the stores on a file system that caches lookups or has no locks: see shared_fs.cpp."""
 
+import os
+
 import pytest
 from harness import BLOCKWORK, wait_until
 from oceans import check, swirls
@@ -29,8 +31,13 @@ def test_the_job_outlives_its_coordinator_though_absent_names_are_cached_for_eve
     assert {node.outcome().get("answer") for node in nodes.values()} == {None, probe.answer()}
 
 
-def test_without_locks_a_second_node_on_a_store_is_refused_until_the_first_has_died(jobs, start_node, mount):
-    mount("no-locks")
+@pytest.mark.parametrize("habit", ["no-locks", "localflock"])
+def test_without_locks_a_second_node_on_a_store_is_refused_until_the_first_has_died(jobs, start_node, mount, habit):
+    (jobs.folder / "mounts").touch()
+    device = (jobs.folder / "mounts").stat().st_dev
+    (jobs.folder / "mounts").write_text(
+        f"30 1 {os.major(device)}:{os.minor(device)} / /work rw - lustre 10.0.0.1@tcp:/work rw,{habit}\n")
+    mount(habit)
     probe = Probe(jobs, 300).set("slow")
     command = probe.command("--json --commit 2")
     nodes = {name: start_node(name, command) for name in NAMES[:3]}
