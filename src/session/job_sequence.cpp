@@ -78,7 +78,7 @@ void JobSequence::come_to(Hash identity, const detail::Plan& plan) {
   if (job_ == 0) refuse_a_second_program();
   if (job_ == 0 && node_.first.ticket) use_ticket(node_.first);  // although this job may be closed
   if (job_ == 0 && dir_.has_continued(1)) check_run_of(1);       // the program may skip that job
-  find_job(identity, static_cast<int>(plan.serial) + jobs_not_made_);
+  find_job(identity, static_cast<int>(plan.serial) + jobs_not_made_, plan.stands_in);
   come_to_job(job_ <= node_.first.finished_jobs);
   if (!plan.is_closed) plan_to_check_ = &plan;
 }
@@ -218,9 +218,9 @@ void JobSequence::enter(int job) {
 }
 
 // A job that none before matches is new, or takes the place of another and is then refused.
-void JobSequence::find_job(Hash identity, int serial) {
+void JobSequence::find_job(Hash identity, int serial, bool stands_in) {
   if (is_leader()) continue_to_next_job(identity, serial);
-  while (!enter_if_known(identity, serial)) {
+  while (!enter_if_known(identity, serial, stands_in)) {
     enter(job_ + 1);
     const bool has_result = dir_.has_result(job_);
     const std::optional<int> theirs =
@@ -230,7 +230,7 @@ void JobSequence::find_job(Hash identity, int serial) {
       continue;
     }
     try {
-      if (!has_result) dir_.note_serial(job_, identity, serial);
+      if (!has_result || stands_in) dir_.note_serial(job_, identity, serial);
     } catch (const JobFailed& error) {  // a program of one job can do without this directory
       say(error.what());
     }
@@ -239,16 +239,25 @@ void JobSequence::find_job(Hash identity, int serial) {
 }
 
 // One with a lower serial has been made again, and not launched. A launch that was refused may have
-// noted its serial in the place of another job.
-bool JobSequence::enter_if_known(Hash identity, int serial) {
+// noted its serial in the place of another job, as one that stands in does on purpose.
+std::map<int, int> JobSequence::known_jobs_by_serial(Hash identity, int serial,
+                                                     bool stands_in) const {
   std::map<int, int> jobs_by_serial;
   for (int job = job_ + 1; !jobs_by_serial.contains(serial); ++job) {
     const std::optional<int> theirs = dir_.serial_of(job, identity);
-    if (theirs >= serial && (!dir_.has_result(job) || node_.result_of(job).identity == identity))
+    if (theirs >= serial &&
+        (stands_in || !dir_.has_result(job) || node_.result_of(job).identity == identity))
       jobs_by_serial.emplace(*theirs, job);
     if (!dir_.has_continued(job)) break;
   }
+  return jobs_by_serial;
+}
+
+bool JobSequence::enter_if_known(Hash identity, int serial, bool stands_in) {
+  std::map<int, int> jobs_by_serial = known_jobs_by_serial(identity, serial, stands_in);
   if (jobs_by_serial.empty()) return false;
+  // Meanwhile the leader may have noted this job, and gone on to an equal one.
+  if (stands_in) jobs_by_serial.merge(known_jobs_by_serial(identity, serial, stands_in));
   const auto [theirs, job] = *jobs_by_serial.begin();
   if (job > job_ + 1 && dir_.has_result(job - 1))
     node_.machines = node_.result_of(job - 1).machines;

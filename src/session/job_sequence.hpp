@@ -65,8 +65,9 @@ class JobSequence final : public JobInSession {
   // Finding the job among those that the session knows.
   void come_to(Hash identity, const detail::Plan& plan);
   void refuse_a_second_program() const;
-  void find_job(Hash identity, int serial);
-  bool enter_if_known(Hash identity, int serial);
+  void find_job(Hash identity, int serial, bool stands_in);
+  std::map<int, int> known_jobs_by_serial(Hash identity, int serial, bool stands_in) const;
+  bool enter_if_known(Hash identity, int serial, bool stands_in);
   void go_past_skipped_job(Hash identity, int serial);
   void enter(int job);
 

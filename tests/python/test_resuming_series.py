@@ -70,6 +70,21 @@ def test_so_it_is_on_separate_machines_and_its_end_runs_on_one(jobs, row):
     assert resumed_on_nodes(jobs, APPENDS[row]) == "[1.0, 2.0, 6.0]\n"
 
 
+def test_a_slow_machine_does_not_take_a_finished_append_for_the_same_call_after_it(jobs):
+    body = """
+import time
+if os.path.exists("mended"):
+    try:
+        os.mkdir("first")
+    except FileExistsError:
+        while not os.path.exists("jobs/job-2/ledger"):
+            time.sleep(.05)
+append(0)
+fail_once()
+print(append(0).values.tolist())"""
+    assert resumed_on_nodes(jobs, body) == "[1.0]\n"
+
+
 @pytest.mark.known_issue("a-script-with-a-job-between-two-appends-is-not-resumed")
 def test_so_it_is_on_separate_machines_although_a_job_lies_between_its_appends(jobs):
     assert resumed_on_nodes(jobs, BETWEEN) == "[1.0, 2.0, 6.0]\n"
