@@ -10,7 +10,7 @@ Under its old host name it exited with 1 and kept the later catalog. The folder 
 **Cause.** A job may replace what it first found at each site. Unless the folder is on a known network file system, `place()` in `libs/io/output/folder_area.cpp` makes the host's name part of the site.
 FUSE is not on that list, since it may keep its files on one machine. So the new host adds a finding of its own, which is the later job's output.
 
-The same happened on one host name if the folder had been made anew, since its inode is part of the site.
+An independent check of the record found the same on one host name if the folder had been made anew, since its inode is part of the site.
 
 **Fix.** The log of editions also names the launchers that the job began with. Only those add a finding at a new site. Any other may replace only an edition that one of them has found, or a draft of the job.
 

@@ -172,11 +172,12 @@ void cut_time(const Selection& selection, const ModelOptions& options, ModelGrid
   if (selection.ranges[time_axis] && !options.ignore_dates) {
     axes.time_gaps = gaps_in_time(axes.time.values, axes.time.units);
   }
-  const std::int64_t skipped = selection.snapshots_to_skip ? selection.snapshots_to_skip(axes) : 0;
-  if (skipped == 0) {
+  if (!selection.snapshots_to_skip) {  // Otherwise only that knows where the record begins.
     return check_first_step(axes.time.values, axes.time_gaps,
                             "give --ignore-dates to follow them, or leave out the first snapshot");
   }
+  const std::int64_t skipped = selection.snapshots_to_skip(axes);
+  if (skipped == 0) return;
   cut_snapshots({skipped, axes.snapshots - skipped}, model);
   std::erase_if(axes.time_gaps, [&](std::int64_t snapshot) { return snapshot <= skipped; });
   for (std::int64_t& snapshot : axes.time_gaps) snapshot -= skipped;

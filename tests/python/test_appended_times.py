@@ -1,4 +1,4 @@
-"""A record that counts days gets a shorter unit when hours are appended, as a run over all its files would."""
+"""An append gives the times the unit and the gaps that a run over all files would."""
 
 import netCDF4
 import numpy as np
@@ -54,3 +54,12 @@ def test_and_in_the_full_chunks_of_a_store(tmp_path):
     stored = xr.load_dataset(tmp_path / "out.zarr", decode_times=False)
     assert (stored.snapshot < 1).sum() < 1 << 17 < (stored.snapshot < 2).sum()
     np.testing.assert_array_equal(stored.time, np.array([0, 24, 49])[stored.snapshot])
+
+
+@pytest.mark.parametrize("ends", [(7, 8, 9, 10), (10,)])
+def test_a_record_goes_on_from_its_last_snapshot_after_a_gap(jobs, ends):
+    record = Record(jobs, shape=(10, 1, 30, 40), days=[*range(7), 13, 15, 16])
+    record.run(0, 6)
+    for had, end in zip((6, *ends), ends):
+        record.run(had - 1, end)
+    record.assert_reaches(10)

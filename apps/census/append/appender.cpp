@@ -178,6 +178,7 @@ void Appender::complete_notes(const Axes& axes) {
 
 std::int64_t Appender::snapshots_to_skip(Axes& axes) {
   if (behind_path_.empty()) {
+    check_first_step(axes);
     end_ = Extent::of(axes.snapshots, axes.time.values, gap_);
     note_times(axes.time.values, axes);
     return 0;
@@ -195,6 +196,7 @@ std::int64_t Appender::snapshots_to_skip(Axes& axes) {
   end_ = Extent::of(first_snapshot() + axes.snapshots - start,
                     joining().join_times(base_, usual_start, axes), gap_);
   check_nothing_is_dropped(axes, start);
+  if (first_snapshot() == 0) check_first_step(axes);
 
   std::vector<double> times = axes.time.values;
   if (start < first_snapshot()) {
@@ -205,6 +207,13 @@ std::int64_t Appender::snapshots_to_skip(Axes& axes) {
   }
   note_times(times, axes);
   return start;
+}
+
+void Appender::check_first_step(const Axes& axes) const {
+  bw::check_first_step(
+      axes.time.values, axes.time_gaps,
+      fmt::format("{}give --ignore-dates to follow them, or leave out the first snapshot",
+                  behind_path_.empty() ? "" : "run without --append, and "));
 }
 
 // `times` are the last of the record that the job will leave.

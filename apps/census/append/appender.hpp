@@ -42,6 +42,7 @@ class Appender {
   std::string catalog_of(const std::string& path) const;  // empty if that is gone
   Joining joining() const;
   Extent common_base() const;
+  void check_first_step(const Axes& axes) const;
   void check_outputs_agree() const;
   void check_nothing_is_dropped(const Axes& axes, std::int64_t start) const;
   Note note_for(std::size_t cutoff, const Input& input) const;
