@@ -11,6 +11,8 @@ That check had reported the same of any job after a finished append, and of a no
 
 **Attempts.** It is fixed on one host: once a resume has found an append made, a job that matches no earlier one is computed again, in a new directory.
 Separate machines keep their jobs in one chain, and cannot put a new one before a job that is unfinished. To give the saved result unchecked could give that of other input.
+[Keeping what a job planned from](../finished-appends.md), which mends the census's appends, does not help here. The job between them is an ordinary one, whose fingerprint has the size, the shape and the chunks of a file that is gone.
+It would have to know its input as the first part of a record, in every layer that describes input. That was not built.
 
 **To avoid it.** Run the script again, in a new directory. It skips the appends that have been made.
 

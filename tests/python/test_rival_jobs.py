@@ -274,3 +274,34 @@ def test_a_pool_that_is_started_again_keeps_a_later_catalog(jobs, monkeypatch, h
     start_pool(jobs, 1)
     submit(jobs, 2, "census --synthetic 2,1,64,96 -o next.csv").outcome()  # which waits for the first
     assert contents(jobs.folder, ["eddies.csv"]) == confirmed
+
+
+@pytest.mark.parametrize("table, slow_how, quick_how", [
+    ("csv", "--append", ""), ("parquet", "--append", "--append"), ("nc", "", "--append")])
+def test_a_job_that_is_stopped_at_each_request_for_its_key_while_another_runs(jobs, s3, monkeypatch, table, slow_how,
+                                                                              quick_how):
+    record, until_stop, held, woken = catalog_alone(jobs, table), [], [], []
+
+    def start(end, how):
+        return jobs.start(*record.words(0, end, f"s3://bucket/{step}/"), how, "--processes 1 --failure-timeout 60")
+
+    def stop(request):
+        is_for_key = request.target.partition("?")[0].endswith(record.names[0])
+        if request.method in ("PUT", "POST") and is_for_key and until_stop and until_stop.pop() == 0:
+            os.kill(jobs.latest.process.pid, signal.SIGSTOP)
+            held.append(own := step)
+            wait_until(lambda: own in woken, "the other job")
+        return request.send()
+
+    with hooked(s3, monkeypatch, stop):
+        for step in 1, 2, 3:  # which begin the upload, add its part, and complete it
+            start(2, "").outcome()
+            until_stop.extend(range(step))
+            slow = start(3, slow_how)
+            wait_until(lambda: step in held, "the request")
+            start(6, quick_how).outcome()
+            woken.append(step)
+            os.kill(slow.process.pid, signal.SIGCONT)
+            assert slow.wait() == 1, slow.stderr
+            s3.download(f"s3://bucket/{step}/{record.names[0]}", jobs.folder / f"{step}.{table}")
+            assert read(jobs.folder / f"{step}.{table}").snapshot.max() == 5
