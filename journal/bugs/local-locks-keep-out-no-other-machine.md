@@ -1,6 +1,6 @@
 # Locks that hold only within a machine let two processes into one store
 
-Group: ledger. Kind: broken promise. Rank: 3. State: fixed.
+Group: commits. Kind: broken promise. Rank: 3. State: fixed.
 
 **Found by.** Trying [exception D10](../exceptions.md). It breaks promises 49 and 118.
 

@@ -137,10 +137,10 @@ class Append:
         """Whether the new part would be stored as this part of the record is."""
         encoding = self._encodings[name]
         if self._variables[name].is_in_memory:
-            old, new = self._old(name, record), self._new(name)
-            if self.fixed_types is None and old.dtype.kind == new.dtype.kind == "U":
-                old = np.where((old == "nan") & (new == ""), "", old)  # as the second release stored missing text
-            return bool(_are_same(old, new, encoding.tolerance).all())
+            old, stored = self._old(name, record), self._new(name)
+            if self.fixed_types is None and old.dtype.kind == stored.dtype.kind == "U":
+                old = np.where((old == "nan") & (stored == ""), "", old)  # as the second release stored missing text
+            return bool(_are_same(old, stored, encoding.tolerance).all())
         new = self._part.variables[name].to_base_variable().transpose(*record.dims)
         new = new if new.chunks else new.chunk("auto")
         are_same = record.chunk(new.chunksizes).data.map_blocks(
