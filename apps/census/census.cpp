@@ -214,9 +214,11 @@ struct Request {
     return all;
   }
 
-  std::optional<bw::detail::Basis> basis(const bw::RunOptions& options) const {
+  Findings findings() const { return append ? find_outputs(paths()) : Findings(); }
+
+  std::optional<bw::detail::Basis> basis(const Findings& now, const bw::RunOptions& options) const {
     if (!append) return std::nullopt;
-    return find_basis(paths(), dataset ? std::vector{identity} : files, options);
+    return find_basis(now, paths(), dataset ? std::vector{identity} : files, options);
   }
 
   bw::Selection selection(Appender& appender) const {
@@ -259,12 +261,13 @@ Outputs declare_outputs(const OutputPaths& paths, const CensusConfig& config,
 // One plan for a request, with all that its callbacks refer to.
 class PlannedCensus : public Census {
  public:
-  PlannedCensus(Request request, const bw::RunOptions& options, Headers headers)
+  PlannedCensus(Request request, const bw::RunOptions& options, Headers headers,
+                const Findings& now)
       : request_(std::move(request)),
         paths_(request_.paths()),
         python_(request_.map ? std::optional(Python::with_matplotlib(request_.python))
                              : std::nullopt),
-        basis_(request_.basis(options)),
+        basis_(request_.basis(now, options)),
         appender_(basis_, paths_, request_.criteria, request_.input, request_.is_in_script),
         input_(request_.open(options.check ? Headers::all : headers, appender_)),
         config_(configure(options)) {
@@ -332,11 +335,24 @@ class PlannedCensus : public Census {
   DeclaredPlan plan_;
 };
 
+// An append reads its catalog as it plans, and another machine or job may publish meanwhile.
+std::unique_ptr<Census> make_plan(const Request& request, const bw::RunOptions& options,
+                                  Headers headers) {
+  for (Findings now = request.findings();;) {
+    try {
+      return std::make_unique<PlannedCensus>(request, options, headers, now);
+    } catch (const bw::BadInput&) {
+      const bw::Bytes before = bw::to_bytes(std::exchange(now, request.findings()));
+      if (bw::to_bytes(now) == before) throw;
+    }
+  }
+}
+
 void run(const Request& request, bw::RunOptions options, Headers headers) {
-  const PlannedCensus census(request, options, headers);
-  census.complete(options);
-  const bw::detail::Running running(census.plan());
-  bw::detail::launch(census.plan(), options, std::bind_front(&Census::finish, &census));
+  const std::unique_ptr<const Census> census = make_plan(request, options, headers);
+  census->complete(options);
+  const bw::detail::Running running(census->plan());
+  bw::detail::launch(census->plan(), options, std::bind_front(&Census::finish, census.get()));
 }
 
 }  // namespace
@@ -347,8 +363,7 @@ std::unique_ptr<Census> Census::declare(const Call& call, const bw::RunOptions& 
   request.identity = call.identity;
   request.python = call.python;
   request.parse(call.words, /*needs_output=*/false);
-  return std::make_unique<PlannedCensus>(std::move(request), options,
-                                         call.reads_all_headers ? Headers::all : Headers::few);
+  return make_plan(request, options, call.reads_all_headers ? Headers::all : Headers::few);
 }
 
 std::vector<std::string> Census::option_names() {

@@ -45,16 +45,19 @@ std::vector<std::string> paths_with_notes(const OutputPaths& paths) {
   return all;
 }
 
-// The outputs are looked at first. If the job has changed any by then, it has kept its basis.
-bw::detail::Basis find_basis(const std::vector<OutputPaths>& paths, std::vector<std::string> inputs,
-                             const bw::RunOptions& options) {
+Findings find_outputs(const std::vector<OutputPaths>& paths) {
   Findings now;
   for (const OutputPaths& own : paths) {
-    for (const std::string& path : paths_with_notes(own)) {
+    for (const std::string& path : paths_with_notes(own))
       now.push_back(bw::detail::find_earlier_output(path));
-      inputs.push_back(path);
-    }
   }
+  return now;
+}
+
+bw::detail::Basis find_basis(const Findings& now, const std::vector<OutputPaths>& paths,
+                             std::vector<std::string> inputs, const bw::RunOptions& options) {
+  for (const OutputPaths& own : paths)
+    std::ranges::move(paths_with_notes(own), std::back_inserter(inputs));
   bw::detail::Basis basis{topic_of(inputs), bw::to_bytes(now)};
   if (std::ranges::none_of(now, is_appended)) return basis;
   const std::optional<bw::Bytes> kept = bw::detail::earlier_basis(options, basis.topic);

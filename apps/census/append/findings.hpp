@@ -15,9 +15,12 @@ using Findings = std::vector<bw::detail::EarlierOutput>;  // in the order of the
 
 std::vector<std::string> paths_with_notes(const OutputPaths& paths);
 
-// Its facts are the Findings. `inputs` name the call's input. Throws bw::BadInput.
-bw::detail::Basis find_basis(const std::vector<OutputPaths>& paths, std::vector<std::string> inputs,
-                             const bw::RunOptions& options);
+Findings find_outputs(const std::vector<OutputPaths>& paths);  // throws bw::BadInput
+
+// Its facts are the Findings to plan from. Those of `now` must have been made before this call: if
+// the job had changed an output by then, it has kept its basis. `inputs` name the call's input.
+bw::detail::Basis find_basis(const Findings& now, const std::vector<OutputPaths>& paths,
+                             std::vector<std::string> inputs, const bw::RunOptions& options);
 
 // Whether appends have made the output that has the note `later` from a job's own.
 bool is_sequel(const Note& own, const std::string& own_edition, const std::string& later);

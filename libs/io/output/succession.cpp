@@ -64,32 +64,39 @@ void copy_earlier_output(const Destination& destination, const std::function<voi
 
 namespace {
 
-detail::EarlierOutput find_earlier(const io::Destination& destination, int tries_left) {
+detail::EarlierOutput describe(const io::Destination& destination, const io::Occupant& occupant) {
   const std::string& path = destination.path();
-  destination.area().restore_occupant();
-  const std::optional<io::Occupant> occupant = destination.area().occupant();
-  if (!occupant || (occupant->obstacle.empty() && occupant->edition().empty())) return {};
-  if (!occupant->obstacle.empty()) {
-    throw BadInput(fmt::format("cannot append to {}: {}", path, occupant->obstacle));
+  if (!occupant.obstacle.empty()) {
+    throw BadInput(fmt::format("cannot append to {}: {}", path, occupant.obstacle));
   }
-  if (!occupant->is_intact(io::Scrutiny::at_the_start)) {
-    // Another job may have published while it was being read.
-    if (destination.area().occupant().value_or(io::Occupant()).version != occupant->version &&
-        tries_left > 1)
-      return find_earlier(destination, tries_left - 1);
+  if (occupant.edition().empty()) return {};
+  if (!occupant.is_intact(io::Scrutiny::at_the_start)) {
     throw BadInput(fmt::format(
         "cannot append to {}: no job wrote it under that name, or it has been edited since; move "
         "it away, and run on the whole record",
         path));
   }
-  return {occupant->edition(), io::note_of(destination, *occupant)};
+  return {occupant.edition(), io::note_of(destination, occupant)};
 }
 
 }  // namespace
 
+// Another writer may publish while the output is being read. A refusal is then void.
 detail::EarlierOutput detail::find_earlier_output(const std::string& path) {
   constexpr int max_tries = 10;
-  return find_earlier(io::Destination(path), max_tries);
+  const io::Destination destination(path);
+  for (int tries = 1;; ++tries) {
+    destination.area().restore_occupant();
+    const std::optional<io::Occupant> occupant = destination.area().occupant();
+    if (!occupant) return {};
+    try {
+      return describe(destination, *occupant);
+    } catch (const BadInput&) {
+      if (tries == max_tries ||
+          destination.area().occupant().value_or(io::Occupant()).version == occupant->version)
+        throw;
+    }
+  }
 }
 
 void detail::record_own_setting(Output& output, const std::string& name, const std::string& value) {

@@ -5,6 +5,7 @@ replaced its store, or NaN if that is gone. These stores raise an error instead.
 """
 
 import asyncio
+import json
 import os
 import re
 from typing import Any
@@ -66,9 +67,20 @@ class BucketStore(Store):
     async def get(self, key: str, prototype: Any, byte_range: Any = None) -> Any:
         if byte_range is not None:
             self._refuse()
-        excerpt = await asyncio.to_thread(_engine.read_excerpt, f"{self.path}/{key}", 0, 2**62)
-        contents = excerpt and prototype.buffer.from_bytes(excerpt[0])
+        stored = await asyncio.to_thread(self._read, key)
+        contents = None if stored is None else prototype.buffer.from_bytes(stored)
         return await asyncio.to_thread(_checked, self, key, contents)
+
+    def _read(self, key: str) -> bytes | None:
+        """An array's metadata is taken from the root's copy. A writer replaces the array's own before the root, and
+        may have died in between."""
+        array, _, name = key.rpartition("/")
+        if array and name == "zarr.json":
+            copies = json.loads(self._read(name) or "{}").get("consolidated_metadata") or {}
+            if copy := copies.get("metadata", {}).get(array):
+                return json.dumps(copy).encode()
+        excerpt = _engine.read_excerpt(f"{self.path}/{key}", 0, 2**62)
+        return excerpt and excerpt[0]
 
     async def exists(self, key: str) -> bool:
         return await asyncio.to_thread(_engine.read_excerpt, f"{self.path}/{key}", 0, 1) is not None
