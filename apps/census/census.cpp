@@ -114,6 +114,7 @@ struct Request {
   std::optional<bw::Dataset> dataset;  // these three are as in Call
   std::string identity;
   std::string python;
+  bool is_in_script = true;
   bw::ModelOptions input;
   std::vector<std::string> select;
   std::optional<std::string> synthetic;
@@ -213,6 +214,13 @@ struct Request {
     return all;
   }
 
+  Findings findings() const { return append ? find_outputs(paths()) : Findings(); }
+
+  std::optional<bw::detail::Basis> basis(const Findings& now, const bw::RunOptions& options) const {
+    if (!append) return std::nullopt;
+    return find_basis(now, paths(), dataset ? std::vector{identity} : files, options);
+  }
+
   bw::Selection selection(Appender& appender) const {
     bw::Selection part;
     if (!select.empty()) part = bw::Selection::parse(fmt::format("{}", fmt::join(select, ",")));
@@ -221,10 +229,11 @@ struct Request {
   }
 
   Input open(Headers headers, Appender& appender) const {
-    while (!synthetic) {
+    if (!synthetic) {
       Input opened = dataset ? open_dataset(*dataset, input, selection(appender))
                              : open_input(files, input, headers, selection(appender));
-      if (appender.accept_input(*opened.source, identity)) return opened;
+      appender.accept_input(*opened.source, identity);
+      return opened;
     }
     Input made{make_synthetic(parse_shape(*synthetic, "--synthetic"), seed), input.zero_is_land};
     made.source->measured = measured_velocities(input.measure);
@@ -252,12 +261,14 @@ Outputs declare_outputs(const OutputPaths& paths, const CensusConfig& config,
 // One plan for a request, with all that its callbacks refer to.
 class PlannedCensus : public Census {
  public:
-  PlannedCensus(Request request, const bw::RunOptions& options, Headers headers)
+  PlannedCensus(Request request, const bw::RunOptions& options, Headers headers,
+                const Findings& now)
       : request_(std::move(request)),
         paths_(request_.paths()),
         python_(request_.map ? std::optional(Python::with_matplotlib(request_.python))
                              : std::nullopt),
-        appender_(request_.append, paths_, request_.criteria, request_.input),
+        basis_(request_.basis(now, options)),
+        appender_(basis_, paths_, request_.criteria, request_.input, request_.is_in_script),
         input_(request_.open(options.check ? Headers::all : headers, appender_)),
         config_(configure(options)) {
     const auto& grid = input_.source->axes().curvilinear;
@@ -273,7 +284,7 @@ class PlannedCensus : public Census {
       if (request_.synthetic || one.catalog.empty()) continue;
       appender_.prepare(outputs_.back(), outputs_.size() - 1, input_);
     }
-    plan_ = declare_plan(config_, outputs_);
+    plan_ = declare_plan(config_, outputs_, basis_);
   }
 
   const bw::detail::Plan& plan() const override { return *plan_.steps; }
@@ -316,6 +327,7 @@ class PlannedCensus : public Census {
   Request request_;
   std::vector<OutputPaths> paths_;
   std::optional<Python> python_;
+  std::optional<bw::detail::Basis> basis_;
   Appender appender_;
   Input input_;
   CensusConfig config_;
@@ -323,11 +335,24 @@ class PlannedCensus : public Census {
   DeclaredPlan plan_;
 };
 
+// An append reads its catalog as it plans, and another machine or job may publish meanwhile.
+std::unique_ptr<Census> make_plan(const Request& request, const bw::RunOptions& options,
+                                  Headers headers) {
+  for (Findings now = request.findings();;) {
+    try {
+      return std::make_unique<PlannedCensus>(request, options, headers, now);
+    } catch (const bw::BadInput&) {
+      const bw::Bytes before = bw::to_bytes(std::exchange(now, request.findings()));
+      if (bw::to_bytes(now) == before) throw;
+    }
+  }
+}
+
 void run(const Request& request, bw::RunOptions options, Headers headers) {
-  const PlannedCensus census(request, options, headers);
-  census.complete(options);
-  const bw::detail::Running running(census.plan());
-  bw::detail::launch(census.plan(), options, std::bind_front(&Census::finish, &census));
+  const std::unique_ptr<const Census> census = make_plan(request, options, headers);
+  census->complete(options);
+  const bw::detail::Running running(census->plan());
+  bw::detail::launch(census->plan(), options, std::bind_front(&Census::finish, census.get()));
 }
 
 }  // namespace
@@ -338,8 +363,7 @@ std::unique_ptr<Census> Census::declare(const Call& call, const bw::RunOptions& 
   request.identity = call.identity;
   request.python = call.python;
   request.parse(call.words, /*needs_output=*/false);
-  return std::make_unique<PlannedCensus>(std::move(request), options,
-                                         call.reads_all_headers ? Headers::all : Headers::few);
+  return make_plan(request, options, call.reads_all_headers ? Headers::all : Headers::few);
 }
 
 std::vector<std::string> Census::option_names() {
@@ -356,6 +380,7 @@ std::vector<std::string> Census::option_names() {
 int main(bw::RunOptions options) {
   Request request;
   request.parse(options.arguments, /*needs_output=*/true);
+  request.is_in_script = bw::detail::is_in_batch_script();
   const bw::detail::SecondPlan second([&request, options] { run(request, options, Headers::all); });
   run(request, std::move(options), Headers::few);
   return 0;

@@ -37,6 +37,8 @@ class JobSequence final : public JobInSession {
                                  const detail::Plan& plan);
   // The fingerprint that the job had first (first_fingerprints.hpp), by which it takes its turn.
   Hash identify(const detail::Plan& plan, const RunOptions& options);
+  // Those of the jobs after the present one that other launches or machines have come to.
+  std::vector<LedgerPlace> ledgers_to_come() const;
   bool has_ended() const { return ending_.has_value(); }
   [[noreturn]] void exit_as_the_leader_did() const;
   void note_written(const std::string& path) const;  // see detail::note_written_by_job
@@ -63,8 +65,9 @@ class JobSequence final : public JobInSession {
   // Finding the job among those that the session knows.
   void come_to(Hash identity, const detail::Plan& plan);
   void refuse_a_second_program() const;
-  void find_job(Hash identity, int serial);
-  bool enter_if_known(Hash identity, int serial);
+  void find_job(Hash identity, int serial, bool stands_in);
+  std::map<int, int> known_jobs_by_serial(Hash identity, int serial, bool stands_in) const;
+  bool enter_if_known(Hash identity, int serial, bool stands_in);
   void go_past_skipped_job(Hash identity, int serial);
   void enter(int job);
 
