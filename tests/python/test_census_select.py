@@ -125,13 +125,17 @@ def test_no_other_chunk_is_read_and_a_death_changes_nothing(jobs):
     assert check(jobs.folder / "catalog.csv", jobs.folder / "cut0.nc")
 
 
-def test_the_other_files_of_a_long_record_are_not_opened(jobs, s3):
+def test_the_other_files_of_a_long_record_are_opened_once_for_their_dates(jobs, s3):
     whole = ocean(jobs.folder, (300, 1, 16, 24))
     for day in range(300):
         s3.put(f"s3://bucket/day{day:03}.nc", bytes(whole.isel(time=[day]).to_netcdf(engine="scipy")))
     s3.faults()
     assert_selects(jobs, ["s3://bucket/day*.nc"], "time=100:104", whole.isel(time=slice(100, 105)))
-    assert s3.counts()["GET"] < 150
+    assert s3.counts()["GET"] < 300 + 150
+    late = whole.isel(time=[102]).assign_coords(time=lambda day: day.time.copy(data=day.time + 0.5))
+    s3.put("s3://bucket/day233.nc", bytes(late.to_netcdf(engine="scipy")))
+    with pytest.raises(bw.BadInput, match="day233.nc: the dates of 'u' fall"):
+        bw.census("s3://bucket/day*.nc", select="time=100:104", processes=1)
 
 
 @pytest.mark.parametrize("select, says", [

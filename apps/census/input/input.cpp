@@ -63,7 +63,8 @@ std::optional<ModelGrid> presume_model(const bw::Dataset& dataset, const bw::Mod
 
 Input open_input(const std::vector<std::string>& paths, const bw::ModelOptions& options,
                  Headers headers, const bw::Selection& selection) {
-  if (headers == Headers::few) {
+  // A range of times would leave files unread, and so unverified, whose dates may lie within it.
+  if (headers == Headers::few && !selection.ranges[bw::ModelAxes::time_axis]) {
     const bw::Dataset record = bw::detail::open_long_record(paths, options.outside_valid_range());
     if (std::optional<ModelGrid> model = presume_model(record, options, selection))
       return input_of(record, std::move(*model), options);
