@@ -53,6 +53,13 @@ def test_a_csv_may_have_a_byte_order_mark_quotes_or_blank_last_lines(form, end):
     assert_has_the_track(path)
 
 
+def test_or_ids_that_are_reals_and_empty_rows_among_the_others():
+    catalog = pd.read_csv(write_catalog("eddies.csv")).astype(dict.fromkeys(["id", "track", "snapshot"], float))
+    lines = zip(catalog.to_csv(index=False).splitlines(), ["", " ", ",,,", "\r"])
+    Path("again.csv").write_text("".join(f"{line}\n{blank}\n" for line, blank in lines))
+    assert_has_the_track("again.csv")
+
+
 @pytest.mark.parametrize("form, message", [({"date_format": "%m/%d/%Y %H:%M"}, "save dates as in"),
                                            ({"sep": ";"}, "with commas")])
 def test_what_a_spreadsheet_has_changed_is_named(form, message):

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <charconv>
+#include <utility>
 
 #include "io/input_file.hpp"
 #include "io/tables/stored_table.hpp"
@@ -14,6 +15,14 @@ namespace {
 constexpr std::int64_t scan_bytes = 32 << 20;
 constexpr std::int64_t bytes_between_marks = 256 << 10;
 constexpr std::int64_t max_line_bytes = 16 << 20;
+
+// A line of nothing else is no row, unless the table has only one column.
+constexpr std::string_view of_blank_lines = " ,\t\r\n";
+
+std::string_view trimmed(std::string_view field) {
+  field.remove_prefix(std::min(field.find_first_not_of(' '), field.size()));
+  return field.substr(0, field.find_last_not_of(" \r") + 1);
+}
 
 // Removes the first line from `text`, and gives its fields with their quotes.
 void take_line(std::string_view& text, std::vector<std::string_view>& fields) {
@@ -43,7 +52,8 @@ bool parse(std::string_view field, std::string& word) {
 
 template <class Number>
 bool parse(std::string_view field, Number& number) {
-  field = unquoted(field);
+  field = unquoted(trimmed(field));
+  if (std::is_integral_v<Number> && field.ends_with(".0")) field.remove_suffix(2);  // after `where`
   if (std::is_floating_point_v<Number> && field.empty()) field = "nan";  // as pandas saves it
   const char* const end = field.data() + field.size();
   const auto [stop, error] = std::from_chars(field.data(), end, number);
@@ -63,9 +73,8 @@ class StoredCsv final : public StoredTable {
     std::vector<std::string_view> names;
     take_line(rest, names);
     for (const std::string_view name : names) {
-      parse(name, columns.emplace_back(Column{"", DataType::text}).name);
+      parse(trimmed(name), columns.emplace_back(Column{"", DataType::text}).name);
     }
-    if (columns.size() > 1) rows -= blank_last_lines_;
   }
 
   void read(std::int64_t first, std::int64_t count, std::span<const Wanted> all) const override {
@@ -83,6 +92,8 @@ class StoredCsv final : public StoredTable {
     std::string_view text = bytes.text();
     std::vector<std::string_view> fields;
     for (std::int64_t row = from.row; row < end; ++row) {
+      const std::string_view blank = text.substr(0, text.find_first_not_of(of_blank_lines));
+      if (skips_blank_lines_) text.remove_prefix(blank.rfind('\n') + 1);
       take_line(text, fields);
       if (row >= first) add_row(row, fields, all);
     }
@@ -117,6 +128,7 @@ class StoredCsv final : public StoredTable {
     Bytes room(std::min(scan_bytes, file.size()));
     Mark next{-1, 0};  // the line that has not ended yet; the header comes before row 0
     bool is_quoted = false;
+    bool is_blank = true;  // so far
     for (std::int64_t offset = 0; offset < file.size(); offset += scan_bytes) {
       const std::size_t size = std::min(scan_bytes, file.size() - offset);
       file.read(offset, {room.data(), size});
@@ -126,11 +138,15 @@ class StoredCsv final : public StoredTable {
         for (; quote < end; quote = text.find('"', quote + 1)) is_quoted = !is_quoted;
         const std::int64_t after = offset + static_cast<std::int64_t>(std::min(end, size)) + 1;
         if (after - next.offset > max_line_bytes) refuse(path, "is not a CSV: a line has no end");
+        const std::size_t start = std::max<std::int64_t>(next.offset - offset, 0);
+        const std::string_view line = text.substr(0, end).substr(start);
+        is_blank = is_blank && line.find_first_not_of(of_blank_lines) == line.npos;
+        skips_blank_lines_ |= next.row < 0 && line.find(',') != line.npos;
         if (end == std::string_view::npos) break;
         if (is_quoted) continue;
-        const bool has_return = end > 0 && text[end - 1] == '\r';
-        blank_last_lines_ = after - next.offset == (has_return ? 2 : 1) ? blank_last_lines_ + 1 : 0;
-        next = {next.row + 1, after};
+        const bool is_skipped =
+            std::exchange(is_blank, true) && skips_blank_lines_ && next.row >= 0;
+        next = {next.row + (is_skipped ? 0 : 1), after};
         if (marks_.empty() || after - marks_.back().offset >= bytes_between_marks) {
           marks_.push_back(next);
         }
@@ -142,7 +158,7 @@ class StoredCsv final : public StoredTable {
   }
 
   FileVersion version_;
-  std::int64_t blank_last_lines_ = 0;
+  bool skips_blank_lines_ = false;
   std::vector<Mark> marks_;  // from the first row to the end of the last
 };
 
