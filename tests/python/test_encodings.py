@@ -1,6 +1,8 @@
 """A written field reads back as what was computed, or is refused; and an append changes nothing that was saved."""
 
 import os
+import subprocess
+import sys
 
 import blockwork as bw
 import cftime
@@ -280,3 +282,17 @@ def test_a_plan_writes_no_number_that_a_reader_would_hide(write, values, attrs):
 def test_a_missing_date_in_a_table_is_missing_for_every_reader(path):
     write_column(path, dates := np.array(["NaT", "2001-01-01T00:00:00.000001"], "M8[us]"))
     check_file(path, {"a": dates})
+
+
+@pytest.mark.known_issue("hdf5-crashes-if-a-file-with-text-is-opened-twice")
+def test_a_file_with_text_can_be_opened_beside_its_lazy_result():
+    """The setting makes the C library overwrite what is freed, so that HDF5's use of it fails every time."""
+    code = """if True:
+        import blockwork as bw, xarray as xr
+        field = xr.DataArray([1., 2], {"season": ["DJF", "JJA"], "member": "r1"}, "season")
+        result = bw.compute(field, "out.nc", processes=1)
+        for _ in range(30):
+            xr.load_dataset("out.nc")
+    """
+    assert subprocess.run(["prlimit", "--core=0", sys.executable, "-c", code], capture_output=True,
+                          env=os.environ | {"MALLOC_PERTURB_": "165"}).returncode == 0
