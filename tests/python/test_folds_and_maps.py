@@ -100,6 +100,26 @@ def test_staggered_fields_have_their_own_twins(call, words, kind):
         call(*fields, fold="vector")
 
 
+def test_a_field_without_rows_goes_on_too():
+    assert_close(by_map_overlap(arctic("mom"), xr.DataArray([1., 1], dims="time")), truth("mom", "t") + 8)
+
+
+@pytest.mark.parametrize("call", CALLS)
+def test_a_word_on_the_fold_needs_what_could_show_one(call):
+    with pytest.raises(bw.BadInput, match="assign those as coordinates"):
+        call(arctic("mom").reset_coords(drop=True), fold="scalar")
+
+
+def test_a_job_has_the_fold_of_a_variable_that_its_callback_reads():
+    field = arctic("mom")
+    job = bw.Job(field.shape, blocks=(1, 2, 2), ghost=(0, DEPTH, DEPTH), periodic=(False, False, True))
+    job.load(lambda block: block.read(field))
+    job.swap_ghosts(fold="scalar")
+    job.write_field("out.zarr", result=lambda tile, block: stencil(tile)[block.interior])
+    job.run(machines=2, processes=1)
+    assert_close(bw.open("out.zarr", "result").values, truth("mom", "t"))
+
+
 def test_the_coordinates_of_a_block_go_on_too():
     def slope(sea):
         return (sea.t * sea.lat).differentiate("y")

@@ -1,6 +1,7 @@
 """Applies a function to every block of some fields, with halos, and writes the result."""
 
 import contextlib
+import dataclasses
 import functools
 import math
 import os
@@ -139,6 +140,8 @@ def map_overlap(func: Callable[..., np.ndarray], *fields: "xarray.DataArray", de
     with_halos = [dim for dim, width in zip(inputs.dims, depths) if width > 0]
     inputs.adjacency.refuse_overlap(_input.periodic_names(periodic))
     folds = inputs.adjacency.folds_in_halos(inputs, fold, _input.periodic_names(periodic), with_halos)
+    if found := next(filter(None, folds), None):  # a field that lacks y is broadcast beyond the fold too
+        folds = [one or dataclasses.replace(found, negates=False) for one in folds]
     periodic = wrapping = inputs.adjacency.periodic(_input.periodic_names(periodic), with_halos)
     holes = inputs.adjacency.holes(dim if dim in with_halos else None for dim in inputs.dims)
     has_edges = any(holes) or any(dim not in wrapping for dim in with_halos)

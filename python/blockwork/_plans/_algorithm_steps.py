@@ -21,6 +21,7 @@ class AlgorithmSteps:
     grid: Grid
     _open_scopes: list
     _loaded: list[Any]
+    _variables: Any
     _inputs: Sequence[Any]
     _field_paths: set[str]
     _source: Callable[..., Any]
@@ -28,8 +29,9 @@ class AlgorithmSteps:
 
     def _adjacency(self, cells: Any) -> Adjacency:
         known = self.grid._dimensions
-        return Adjacency(one for one in (cells, *known.with_coordinates(), *self._loaded, *self._inputs)
-                         if names_of(one) and hasattr(one, "shape") and known.spans(one))
+        others = known._variables_on_grid([*self._loaded, *self._inputs, *self._variables.values()])
+        return Adjacency(one for one in (cells, *known.with_coordinates(), *others)
+                         if names_of(one) and known.spans(one))
 
     def label(self, cells: Any = None, above: float | None = None, below: float | None = None, *,
               connectivity: int = 1, min_cells: int = 1, measure: Mapping[str, Any] | None = None,

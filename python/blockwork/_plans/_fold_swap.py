@@ -24,6 +24,7 @@ def needed(grid: Grid, adjacency: Adjacency, fields: Sequence[Any], given: Words
     if is_edge(given, takes_words=True):
         return []
     words = words_for(given, fields or [None])
+    adjacency.refuse_idle_words(words, bool(grid._periodic_axes))
     if (fold := adjacency.fold_on_grid(grid, [axis for axis, width in enumerate(grid.ghost) if width])) is None:
         return []
     if grid.windows and grid.axis_numbers([grid.windows.axis]) == grid.axis_numbers([fold.x]):

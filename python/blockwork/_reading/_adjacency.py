@@ -129,12 +129,22 @@ class Adjacency:
         return Fold(y, x, plane.sizes[y], plane.sizes[x], fold.row_sum, fold.column_sum, fold)
 
     def fold_on_grid(self, grid: Any, reaching: Collection[int]) -> Fold | None:
-        """That of the first field that has maps, at the end of one of those axes of a job's grid."""
-        axis_of = grid._dimensions.axis_of
-        periodic = [dim for dim, axis in axis_of.items() if axis in grid._periodic_axes]
-        located = next(filter(self._planes_of, self._fields), None) if periodic else None
-        return None if located is None else self.fold_of(
-            located, periodic, [dim for dim, axis in axis_of.items() if axis in reaching])
+        """That of the first field that has maps, at the end of one of those axes of a job's grid. Its y and x are the
+        numbers of axes."""
+        if not grid._periodic_axes or (located := next(filter(self._planes_of, self._fields), None)) is None:
+            return None
+        known = grid._dimensions
+        by_position = enumerate(known._names_on_grid(located) if known.spans(located) else ())
+        axis_of = {dim: axis for axis, dim in by_position} | known.axis_of
+        fold = self.fold_of(located, [dim for dim, axis in axis_of.items() if axis in grid._periodic_axes],
+                            [dim for dim, axis in axis_of.items() if axis in reaching])
+        return fold and dataclasses.replace(fold, y=axis_of[fold.y], x=axis_of[fold.x])
+
+    def refuse_idle_words(self, words: Sequence[str | None], is_periodic: bool) -> None:
+        """An analyst who says how a field crosses the fold expects that one is looked for."""
+        if any(words) and not (is_periodic and self._planes):
+            raise BadInput("`fold` needs a periodic x, and a field with 2-D longitudes and latitudes: give `periodic`, "
+                           "and assign those as coordinates; or leave `fold` out")
 
     def folds_in_halos(self, fields: Mapping[str, Any], given: Words, periodic: Collection[Hashable],
                        with_halos: Collection[Hashable], coords: Sequence[Any] = ()) -> list[Fold | None]:
@@ -144,6 +154,11 @@ class Adjacency:
             return [None] * len(every)
         words = words_for(given, [one.name for one in fields.values()], [one.name for one in coords])
         folds = [self.fold_of(one, periodic, with_halos) if periodic and with_halos else None for one in every]
+        self.refuse_idle_words(words, bool(periodic))
+        for y in {fold.y for fold in folds if fold}:
+            if any(y in one.dims and not fold for one, fold in zip(every, folds)):
+                raise BadInput(f"only some longitudes and latitudes show a north fold at the end of {y}: "
+                               f"drop the others; or {AS_EDGE}")
         crossing = [(what, word, is_stated_scalar(field))
                     for (what, field), word, fold in zip(fields.items(), words, folds) if fold]
         are_mixed = len({is_scalar for _, _, is_scalar in crossing}) > 1
