@@ -1,6 +1,7 @@
 // An atlas for py-eddy-tracker, which refuses a file with any variable that it does not know.
 
 #include <blockwork/io/calendar.hpp>
+#include <blockwork/io/units.hpp>
 #include <cmath>
 
 #include "tracks/dates.hpp"
@@ -53,6 +54,21 @@ std::vector<bw::Column> columns_with(const bw::Column& time) {
       variable("cyclonic_type", int8, {{"long_name", "-1 if cyclonic, 1 if anticyclonic"}})};
 }
 
+// The factor that turns a column into metres, or into square metres. The census writes those.
+double scale_to_metres(const Catalog& catalog, std::size_t place, bool is_area) {
+  const bw::Column& column = catalog.columns()[place];
+  const std::string units = text_of(column, "units");
+  if (units.empty()) return 1;
+  std::string length = is_area ? "" : units;
+  for (const std::string_view square : {"2", "²", "^2", "**2"}) {
+    if (is_area && units.ends_with(square)) length = units.substr(0, units.size() - square.size());
+  }
+  if (const auto scale = bw::scale_of(length, bw::Quantity::length))
+    return is_area ? *scale * *scale : *scale;
+  catalog.refuse("has " + column.name + " in unknown units, '" + units + "': convert it to " +
+                 (is_area ? "m2" : "m"));
+}
+
 }  // namespace
 
 bw::RaggedLayout py_eddy_tracker_layout(const Catalog& catalog, const Options& options) {
@@ -68,7 +84,10 @@ bw::RaggedLayout py_eddy_tracker_layout(const Catalog& catalog, const Options& o
   };
   const Clock clock(catalog.columns()[at_time]);
   const auto finish = [catalog, clock, radius = place_of("radius"), area = place_of("area"),
-                       polarity = place_of("polarity")](
+                       polarity = place_of("polarity"),
+                       metres = scale_to_metres(catalog, place_of("radius"), /*is_area=*/false),
+                       square_metres =
+                           scale_to_metres(catalog, place_of("area"), /*is_area=*/true)](
                           std::span<const Word> records, std::int64_t number,
                           std::vector<Word>& rows, std::vector<Word>& /*groups*/) {
     const Track track(records, catalog);
@@ -76,8 +95,8 @@ bw::RaggedLayout py_eddy_tracker_layout(const Catalog& catalog, const Options& o
     std::array<double, 5> before{};
     for (std::size_t i = 0; i < track.length(); ++i) {
       const auto eddy = track[i];
-      std::array now{clock(eddy), real(eddy[at_x]), real(eddy[at_y]), real(eddy[radius]),
-                     real(eddy[area])};
+      std::array now{clock(eddy), real(eddy[at_x]), real(eddy[at_y]), metres * real(eddy[radius]),
+                     square_metres * real(eddy[area])};
       if (i > 0) now[1] -= 360 * std::round((now[1] - before[1]) / 360);
       // It takes a track's number of rows for its lifetime, so missed snapshots get rows too.
       const Word steps = i == 0 ? 1 : eddy[at_snapshot] - track[i - 1][at_snapshot];

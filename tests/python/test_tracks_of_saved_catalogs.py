@@ -39,6 +39,17 @@ def test_packed_columns_are_unpacked_once():
     assert_has_the_track("again.nc")
 
 
+def test_an_atlas_has_metres_whatever_the_catalog_has():
+    catalog = xr.load_dataset(write_catalog("eddies.nc"))
+    catalog.assign(radius=(catalog.radius / 1e3).assign_attrs(units="km"),
+                   area=(catalog.area / 1e6).assign_attrs(units="km^2")).to_netcdf("again.nc")
+    atlas = bw.tracks("again.nc", "atlas.nc", format="py-eddy-tracker", processes=1)
+    np.testing.assert_allclose([atlas.effective_radius, atlas.effective_area], [catalog.radius, catalog.area])
+    catalog.assign(area=catalog.area.assign_attrs(units="ha")).to_netcdf("other.nc")
+    with pytest.raises(bw.BadInput, match="area in unknown units"):
+        bw.tracks("other.nc", "atlas.nc", format="py-eddy-tracker", processes=1)
+
+
 def test_ids_may_have_become_real_numbers():
     catalog = xr.load_dataset(write_catalog("eddies.nc"))
     catalog.where(catalog.cells > 1, drop=True).to_netcdf("again.nc")
