@@ -261,7 +261,7 @@ def test_a_call_of_the_library_obeys_the_clients_settings(tmp_path, pool, script
 
 
 MODEL = """
-import numpy as np
+import dataclasses, numpy as np
 class Basin:
     depth = 1
 BASINS = {"Atlantic": Basin(), "Pacific": Basin()}
@@ -269,6 +269,12 @@ ATLANTIC, LAND, rng = BASINS["Atlantic"], object(), np.random.default_rng(42)
 current = ATLANTIC
 def basin_of(block): return [ATLANTIC, BASINS["Pacific"], LAND][block.id]
 def noise(): return rng.normal()
+@dataclasses.dataclass(slots=True, eq=False)
+class Scheme:
+    order: int
+UPWIND, MEAN, FILL, LEVELS, STEPS, late = Scheme(1), "the mean", -999., [0, 10], {}, None
+def count_own(*given, own=(UPWIND, MEAN, FILL, LEVELS)): return sum(a is b for a, b in zip(given, own))
+def late_noise(): return late.normal()
 """
 SERIES = {
     "an answer of the script's own class": """
@@ -289,6 +295,33 @@ SERIES = {
         print(bw.apply(lambda cells, a, b: cells * (a.depth - b.depth), xarray.DataArray([1., 2]), whole="dim_0",
                        kwargs=dict(a=model.current, b=model.ATLANTIC), self_contained=True, processes=1).values)
     """,
+    "other values of a module that are compared by identity": """
+        from model import FILL, LEVELS, MEAN, UPWIND, count_own
+        print(gathered(lambda given=[UPWIND, MEAN, FILL, LEVELS]: count_own(*given)))
+    """,
+    "NaN and the markers of packages": """
+        import dataclasses, math
+        missing = [np.nan, math.nan, own := float("nan"), dataclasses.MISSING]
+        print(gathered(lambda: [missing.count(one) for one in (np.nan, math.nan, own, dataclasses.MISSING)]))
+    """,
+    "tables of a module that the script has filled": """
+        from model import LEVELS, STEPS
+        LEVELS.append(50)
+        STEPS["count"] = lambda: len(STEPS)
+        print(gathered(lambda: STEPS["count"]() + sum(LEVELS)))
+    """,
+    "settings of a module that are read by a formatted name": """
+        import model
+        model.FILL, model.Basin.depth = np.float32(7), 30
+        setting = lambda holder, name: getattr(holder, name.swapcase())
+        print(gathered(lambda: setting(model, "fill") * setting(setting(model, "bASIN"), "DEPTH")))
+    """,
+    "a generator that the script gives to a module": """
+        import model
+        model.late, model.rng = np.random.default_rng(1), np.random.Generator(bits := np.random.Philox(2))
+        for _ in range(2):
+            print(gathered(model.late_noise), gathered(lambda: bits.random_raw() % 9 + model.noise()))
+    """,
     "a generator in a module": "import model\nprint(gathered(model.noise), gathered(model.noise), model.noise())",
     "shared generators under other names": """
         import random
@@ -300,7 +333,10 @@ SERIES = {
     "an attribute of a table": """
         import pandas
         (table := pandas.DataFrame({"depth": [1]})).limit = 5
-        print(gathered(lambda: getattr(table, "limit", 0)))
+        class Casts(pandas.DataFrame):
+            _metadata, _constructor = ["cruise"], property(lambda self: Casts)
+        (casts := Casts({"depth": [2]})).cruise = "A16"
+        print(gathered(lambda: (getattr(table, "limit", 0), casts.cruise, int(casts.depth[0]))))
     """,
     "a stencil of Numba": """
         import numba
@@ -338,13 +374,6 @@ def test_a_store_in_the_clients_memory_is_not_read_as_empty(pool):
         bw.reduce(xr.open_zarr("memory://only-here.zarr").sst, "sum", self_contained=True, pool=pool)
 
 
-def test_a_modules_setting_that_is_read_by_a_formatted_name_is_compared(tmp_path, start_client):
-    definitions = ELSEWHERE + "value = lambda: getattr(physics, 'gain'.upper())"
-    client = start_client(Stopped(tmp_path, definitions, {"lib/physics.py": "GAIN = 1"}), definitions)
-    assert client() == [11] * 3
-    assert "set a variable inside a module" in str(client("physics.GAIN = 30")[-1])
-
-
 def test_nodes_may_be_started_from_different_folders(jobs):
     write(jobs, "os.chdir(HOME := os.path.dirname(__file__))\nprint(held('never'))")
     blockwork("secret", jobs.folder / "secret", check=True)
@@ -353,8 +382,3 @@ def test_nodes_may_be_started_from_different_folders(jobs):
                               jobs.folder / "ledger", "--", sys.executable, jobs.folder / "script.py"),
                         jobs.folder / name) for name, start in [("a", "."), ("b", "..")]]
     assert [node.wait() for node in nodes] == [0, 0], [node.stderr for node in nodes]
-
-
-@pytest.mark.known_issue("a-pool-copies-a-value-that-is-compared-by-identity")
-def test_nan_is_found_in_a_list_on_a_pool(tmp_path, start_client):
-    check_setting(tmp_path, start_client, "missing = [np.nan]\nvalue = lambda: int(np.nan in missing)", {}, "pool")

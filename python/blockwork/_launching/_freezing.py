@@ -15,17 +15,19 @@ import numpy as np
 
 from .. import _engine
 from .._errors import BadInput
-from .._fingerprint._code import imports_of, instructions, is_analysts, is_analysts_code, variables_of
-from .._fingerprint._digest import Digest, _is_setting, _kinds
+from .._fingerprint._code import imports_of, is_analysts, is_analysts_code
+from .._fingerprint._digest import Digest, _kinds
 from .._fingerprint._orders import InOrder, Orders, in_order
 from .._plans._block import Answer, Merged
 from .._plans._grid import Grid
 from .._reading._datasets import Dataset, Variable
 from .._reading._xarray import _NETCDF
 from ._held_files import HeldByXarray, recipe_of_map
+from ._imported_values import ReceivedValues, SentValues
 from ._loaded_code import LoadedCode
+from ._module_settings import ModuleSettings
 from ._settings import Settings
-from ._shared_objects import SharedObjects
+from ._shared_objects import Place, SharedObjects
 
 # The analyst's classes that a client has sent, by their ids there. An answer names them by those, since cloudpickle
 # would replace the methods of the client's class by copies, which have their own copy of the script's variables.
@@ -34,16 +36,21 @@ _sent_classes: dict[int, type] = {}
 
 def _handle(kind: type, attributes: dict[str, Any]) -> Any:
     """It gets the rest when its step is declared again, if it belongs to the job that runs."""
-    return _with_attributes(object.__new__(kind), attributes)
+    handle: Any = object.__new__(kind)
+    vars(handle).update(attributes)
+    return handle
 
 
 def _sent_class(number: int) -> type:
     return _sent_classes[number]
 
 
-def _with_attributes(value: Any, attributes: dict[str, Any]) -> Any:
-    vars(value).update(attributes)
-    return value
+def _restore_table(table: Any, sent: tuple[Any, dict[str, Any]]) -> None:
+    """The pickle of pandas leaves out the attributes that a script has added."""
+    state, added = sent
+    if state is not None:
+        table.__setstate__(state)
+    vars(table).update(added)
 
 
 def _stencil(kernel: Any, mode: str, options: dict[str, Any]) -> Any:
@@ -103,7 +110,8 @@ class Freezer(cloudpickle.Pickler):
         if "numba.StencilFunc" in (kinds := _kinds(cast(Any, type(value)))):
             return _stencil, (value.kernel_ir.func_id.func, value.mode, value.options)
         if "pandas.NDFrame" in kinds and (own := {name: one for name, one in vars(value).items() if name[0] != "_"}):
-            return _with_attributes, (value.copy(deep=False), own)  # Its own pickle leaves them out.
+            make, arguments, state = [*value.__reduce_ex__(4), None][:3]
+            return make, arguments, (state, own), None, None, _restore_table
         if isinstance(value, np.memmap):
             return recipe_of_map(value)
         if type(value).__name__ in _NETCDF:
@@ -116,24 +124,33 @@ class Freezer(cloudpickle.Pickler):
         return super().reducer_override(value)
 
 
-class FreezerOfOrders(Freezer):
-    """It keeps the order of some sets. Pickle asks no reducer about a set, and this way costs a call for each value."""
+class FreezerOfCalls(Freezer):
+    """The client's. Pickle asks no reducer about a set, a number or a text, and this way costs a call for each."""
 
-    def __init__(self, job: Any, shared: SharedObjects, orders: Orders) -> None:
-        super().__init__(job, shared)
+    def __init__(self, job: Any, orders: Orders) -> None:
         self._sets = {id(one): (number, set if isinstance(one, set) else frozenset, list(one))
                       for number, (_, one) in enumerate(orders.sets)}
+        self._values = SentValues()
+        super().__init__(job, SharedObjects())
 
     def persistent_id(self, value: Any) -> Any:
-        return self._sets.get(id(value))
+        return self._values.persistent_id(value) if id(value) not in self._sets else self._sets[id(value)]
+
+    def for_thawer(self, imports: list[str]) -> tuple[list[str], list[list[Place]]]:
+        """Call it after the last `dump`. `imports` are the modules that the job needs, besides those that it names."""
+        named = [one.__name__ if inspect.ismodule(one) else str(one.__module__) for one in self.code]
+        return list(dict.fromkeys([*named, *imports, *self._values.libraries])), self._values.places()
 
 
 class Thawer(pickle.Unpickler):
-    def __init__(self, file: io.BytesIO) -> None:
+    def __init__(self, file: io.BytesIO, modules: list[str], places: list[list[Place]]) -> None:
         super().__init__(file)
         self._sets: dict[int, Any] = {}
+        self._values = ReceivedValues(modules, places)
 
     def persistent_load(self, sent: Any) -> Any:
+        if len(sent) == 2:
+            return self._values.persistent_load(sent)
         number, kind, members = sent
         if number not in self._sets:
             self._sets[number] = in_order(kind, members)
@@ -146,14 +163,6 @@ def frozen(value: Any) -> bytes:
 
 
 class _DigestOfThawed(Digest):
-    def _variables_of_analysts(self, function: Any) -> dict[str, Any]:
-        """`getattr(module, name)` may be given any name, and the client may have set any of that module's settings."""
-        variables, steps = super()._variables_of_analysts(function), list(instructions(function.__code__))
-        given = {after.argval for step, after in zip(steps, steps[1:]) if step.argval == "getattr"}
-        return variables | {f"{name}.{key}": one for name, _, module in variables_of(function)
-                            if name in given and inspect.ismodule(module) and is_analysts_code(module)
-                            for key, one in vars(module).items() if key[:1] != "_" and _is_setting(one, depth=3)}
-
     def _parts(self, value: Any) -> Iterable[Any]:
         return super()._parts(set(value) if issubclass(type(value), InOrder) else value)
 
@@ -178,9 +187,9 @@ class Fingerprint:
                  orders: Orders) -> None:
         self._parts, self._left_out = [*freezer.code, *freezer.opened], {*left_out, "open"}
         self._hash = (digest := _DigestOfThawed(self._left_out)).of(self._parts, steps)
-        self._imports = sorted({name for code in digest.code if inspect.isfunction(code) and is_analysts_code(code)
-                                for name in imports_of(code) if name in sys.modules and is_analysts(name)})
-        self._imports += sorted(freezer.libraries)  # or a closure of theirs would pass for the analyst's
+        self.imports = sorted({name for code in digest.code if inspect.isfunction(code) and is_analysts_code(code)
+                               for name in imports_of(code) if name in sys.modules and is_analysts(name)})
+        self.imports += sorted(freezer.libraries)  # or a closure of theirs would pass for the analyst's
         sent = set(map(id, freezer.code))
         self._names = {name: one for name, one in vars(sys.modules["__main__"]).items() if id(one) in sent}
         self._classes = {id(one): one for one in freezer.code if isinstance(one, type)}
@@ -188,6 +197,7 @@ class Fingerprint:
         assert freezer.shared is not None
         self.generators = freezer.shared.generators()
         self._settings, self._code = Settings(), LoadedCode()
+        self._of_modules = ModuleSettings() if freezer.code else None
         self._orders = orders.digests(_digest_of_thawed)
         self._roots = roots if self._orders else []
         walked = {id(one) for _, one in orders.sets}
@@ -198,7 +208,7 @@ class Fingerprint:
 
     def check(self, steps: Any) -> None:
         """On a machine, which it first gives the imports, names, orders and settings that the client had."""
-        for name in self._imports:
+        for name in self.imports:
             importlib.import_module(name)
         vars(sys.modules["__main__"]).update(self._names)  # Workers pickle the class of a state by its name.
         for module, name, one in self._sets_of_modules:
@@ -214,6 +224,8 @@ class Fingerprint:
                            "files afresh. If you have edited one of those, reload it or open it again. If you have "
                            "set a variable inside a module, pass its value to your function instead. If you have "
                            "changed an array since you gave it to a step, give the step a copy")
+        if self._of_modules:
+            self._of_modules.apply()
         here = Orders(self._roots, self._left_out).digests(_digest_of_thawed) if self._orders else {}
         if others := [words for words, digest in self._orders.items() if here.get(words) != digest]:
             raise BadInput(f"the job can see {' and '.join(others)}, which is another on the pool's machines. Use "

@@ -98,15 +98,11 @@ def _key_of_server() -> str:
 
 def _payload(task: Any, job: Any, is_self_contained: bool) -> tuple[bytes, Any]:
     """Also returns the generators that the job may draw from."""
-    from ._freezing import Fingerprint, Freezer, FreezerOfOrders  # cloudpickle is imported only when it is needed
-    from ._shared_objects import SharedObjects
+    from ._freezing import Fingerprint, FreezerOfCalls  # cloudpickle is imported only when it is needed
 
     left_out = job._left_out if job else ()
     orders = Orders(roots := [task, job and job._variables.callbacks], left_out)
-    freezer = FreezerOfOrders(job, SharedObjects(), orders) if orders.sets else Freezer(job, SharedObjects())
-    freezer.file.write(" ".join(sys.modules.keys() & PRELOADED).encode() + b"\n")
-    freezer.dump((_search_path(), os.getcwd(), sys.argv if _options._is_script() else [""],
-                  time.time() - _identity.age_of_process_seconds()))
+    freezer = FreezerOfCalls(job, orders)
     try:
         freezer.dump(task)
     except (TypeError, NotImplementedError, pickle.PicklingError) as error:
@@ -117,8 +113,11 @@ def _payload(task: Any, job: Any, is_self_contained: bool) -> tuple[bytes, Any]:
                        "process has set in a package or in its environment. If the job takes nothing from there, say "
                        f"so with {'self_contained=True' if job is None else 'job.self_contained()'}")
     freezer.dump(fingerprint := Fingerprint(freezer, left_out, job and (job._calls, job._identity), roots, orders))
-    freezer.file.write(hashlib.sha256(freezer.file.getbuffer()).digest())
-    return freezer.file.getvalue(), fingerprint.generators
+    head = " ".join(sys.modules.keys() & PRELOADED).encode() + b"\n" + pickle.dumps((
+        _search_path(), os.getcwd(), sys.argv if _options._is_script() else [""],
+        time.time() - _identity.age_of_process_seconds(), freezer.for_thawer(fingerprint.imports)))
+    (checksum := hashlib.sha256(head)).update(body := freezer.file.getbuffer())
+    return b"".join([head, body, checksum.digest()]), fingerprint.generators
 
 
 def send(options: Any, task: Callable[[Callable[[Any], None]], Any], is_self_contained: bool, job: Any = None) -> Any:

@@ -49,13 +49,13 @@ def _run(payload: Path) -> Any:
     if hashlib.sha256(memoryview(contents)[:-32]).digest() != contents[-32:]:
         raise JobFailed(f"{payload.resolve()} is damaged; submit the job again")
     (file := io.BytesIO(contents)).readline()
-    unpickler = _freezing.Thawer(file)
-    sys.path[:], directory, sys.argv, _identity.start_of_client = unpickler.load()
+    sys.path[:], directory, sys.argv, _identity.start_of_client, for_thawer = pickle.load(file)
     importlib.invalidate_caches()
     try:
         os.chdir(directory)
     except OSError as error:
         raise BadInput(f"the pool's machines cannot enter your working directory: {error}") from None
+    unpickler = _freezing.Thawer(file, *for_thawer)
     task, fingerprint = _freezing.thaw(unpickler), _freezing.thaw(unpickler)
     del contents, file, unpickler
     value = task(fingerprint.check)

@@ -105,6 +105,18 @@ def _by_place(modules_loaded: int) -> dict[Place, tuple[list[Place], Any]]:
     return {place: (places, value) for places, value in _shared().values() for place in places}
 
 
+def _kind(value: Any) -> Any:
+    return type(value), type(value) is np.random.Generator and type(value.bit_generator)
+
+
+def _put(value: Any, places: list[Place]) -> None:
+    for module, *path, key in places:
+        with contextlib.suppress(AttributeError, LookupError, TypeError):  # It is not loaded, or cannot be changed.
+            holder = functools.reduce(_member, path, sys.modules[module])
+            assign: Any = operator.setitem if type(holder) in (dict, list) else setattr
+            assign(holder, key, value)
+
+
 def _own_or(copy: Any, places: list[Place]) -> Any:
     """On a machine, the object that is to have these places, as one has in the client.
 
@@ -112,12 +124,8 @@ def _own_or(copy: Any, places: list[Place]) -> Any:
     """
     importlib.import_module(places[0][0])
     imported = filter(None, map(_by_place(len(sys.modules)).get, places))
-    chosen = next((one for own, one in imported if type(one) is type(copy) and set(own) <= set(places)), copy)
-    for module, *path, key in places:
-        with contextlib.suppress(AttributeError, LookupError, TypeError):  # It is not loaded, or cannot be changed.
-            holder = functools.reduce(_member, path, sys.modules[module])
-            assign: Any = operator.setitem if type(holder) in (dict, list) else setattr
-            assign(holder, key, chosen)
+    chosen = next((one for own, one in imported if _kind(one) == _kind(copy) and set(own) <= set(places)), copy)
+    _put(chosen, places)
     return chosen
 
 
@@ -125,9 +133,21 @@ def _own_or_new(places: list[Place], kind: type) -> Any:
     return _own_or(object.__new__(kind), places)
 
 
-def _own_generator(places: list[Place], pickled: bytes) -> Any:
-    sent, (module, *path) = pickle.loads(pickled), places[0]
-    own = _own_or(sent, places) if path[-1] != "__self__" else functools.reduce(getattr, path, sys.modules[module])
+def _is_fixed(place: Place) -> bool:
+    """Nothing can be assigned to it, so the object that a machine has there takes the other places too."""
+    return len(place) > 2 and place[-1] in ("__self__", "bit_generator")
+
+
+def _own_generator(places: list[Place], pickled: bytes, *owners: Any) -> Any:
+    """The Generators that draw from a bit generator are given as `owners`, so that they are in their places first."""
+    sent, own = pickle.loads(pickled), None
+    for module, *path in filter(_is_fixed, places):
+        with contextlib.suppress(AttributeError, LookupError, TypeError):
+            own = own or functools.reduce(_member, path, sys.modules[module])
+    if type(own) is type(sent):
+        _put(own, places)
+    else:
+        own = _own_or(sent, places)
     if own is _generator_behind(np.random.rand):  # The script may have given it another kind of bit generator.
         np.random.set_bit_generator(sent._bit_generator)
     _restore(own, _state_of(sent))
@@ -149,7 +169,9 @@ class SharedObjects:
             return None
         places, _ = self._found[id(value)]
         if _is_generator(value):
-            return _own_generator, (places, pickle.dumps(value))
+            owners = [one for _, one in self._found.values()
+                      if type(one) is np.random.Generator and one.bit_generator is value]
+            return _own_generator, (places, pickle.dumps(value), *owners)
         return _own_or_new, (places, type(value)), getattr(value, "__dict__", None), None, None, _restore
 
     def generators(self) -> "Generators":
@@ -164,7 +186,8 @@ class Generators:
 
     def __init__(self, sent: list[Any], in_modules: dict[tuple[Place, ...], Any]) -> None:
         self._all: dict[Any, Any] = {**dict(enumerate(sent)), **in_modules}
-        self._pickled = {places: pickle.dumps(one) for places, one in in_modules.items()}
+        self._pickled = {places: pickle.dumps(in_modules[places])
+                         for places in sorted(in_modules, key=lambda places: any(map(_is_fixed, places)))}
 
     def __getstate__(self) -> dict[str, Any]:
         """A machine is not to import a module only because it has a generator."""
