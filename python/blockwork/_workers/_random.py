@@ -9,6 +9,7 @@ import inspect
 import itertools
 import pickle
 import random
+import weakref
 from collections.abc import Callable, Sequence
 from types import FunctionType, SimpleNamespace
 from typing import Any
@@ -153,6 +154,13 @@ class Generators:
         self._seeders: list[Callable[[int], None]] = []
         self._of_numpy: list[Any] = []  # any thread may draw from Python's own, as for the pause before a retry
         self._lists: list[_OneForEachBlock] = []
+        self._functions: list[Callable] = []
+
+    def _for_engine(self, function: Callable) -> Callable:
+        """A callback may name its job, and Python collects no cycle through the engine. So only the job holds it."""
+        self._functions.append(function)
+        reference: Any = weakref.ref(function)
+        return lambda *arguments: reference()(*arguments)
 
     def find(self, reachable: Sequence[Any], block_count: int) -> None:
         """Call as the job starts, with all that callbacks can reach. NumPy's global generator always counts, since
@@ -189,7 +197,8 @@ class Generators:
                                "not name when it was declared: give it one, as in rvs(random_state=rng), or use merge")
             return result
 
-        return function if inspect.isbuiltin(function) or isinstance(function, np.ufunc) else call_and_check
+        is_compiled = inspect.isbuiltin(function) or isinstance(function, np.ufunc)
+        return function if is_compiled else self._for_engine(call_and_check)
 
     def seeded_once(self, function: Callable) -> Callable:
         """For one that runs for no block, and in no loop."""
@@ -206,7 +215,7 @@ class Generators:
                 generators.seed_if_short(seed)
             return Tagged(combine(earlier.value, later.value), earlier.first_seed, later.last_seed)
 
-        return seed_and_combine
+        return self._for_engine(seed_and_combine)
 
     def seeded(self, call: Callable) -> Callable:
         """Wraps a function whose first argument is the engine's block, or the context of a condition."""
@@ -223,4 +232,4 @@ class Generators:
                                "[block.id]: use np.random.default_rng([block.seed, member]) instead, or other blocks")
             return returned
 
-        return seed_and_call
+        return self._for_engine(seed_and_call)
