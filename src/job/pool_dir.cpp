@@ -12,10 +12,18 @@ namespace bw {
 namespace {
 
 constexpr std::string_view name_of_secret = "pool-secret";
+constexpr std::string_view name_of_seat_locks = "seat-locks";
 
 Bytes bytes_of(const JobRequest& request) {
   return to_bytes(static_cast<const Program&>(request), request.server_key, request.machines,
                   request.serial, request.object_server, request.umask);
+}
+
+// A `count` of zero stands for all bytes from `first` on.
+bool is_locked(const fs::path& path, off_t first, off_t count) {
+  const storage::File file(path, O_RDONLY);
+  struct flock lock = {.l_type = F_WRLCK, .l_start = first, .l_len = count};
+  return file && fcntl(file.fd(), F_OFD_GETLK, &lock) == 0 && lock.l_type != F_UNLCK;
 }
 
 }  // namespace
@@ -79,11 +87,29 @@ std::optional<bool> PoolDir::is_settled(int job) const {
   return log.verdict().has_value();
 }
 
+// This kind of lock does not pass to the machine's children, which may outlive it.
+storage::File PoolDir::hold_seat(int seat) const {
+  storage::File file(path_ / name_of_seat_locks, O_RDWR | O_CREAT);
+  struct flock lock = {.l_type = F_RDLCK, .l_start = seat, .l_len = 1};
+  fcntl(file.fd(), F_SETLK, &lock);
+  return file;
+}
+
+bool PoolDir::is_held(std::optional<int> seat) const {
+  return is_locked(path_ / name_of_seat_locks, seat.value_or(0), seat ? 1 : 0);
+}
+
 Resources PoolDir::resources() const {
   const std::unique_ptr<Registers> registers = seat_registers();
   session::Roster roster(*registers);
   roster.refresh();
-  const std::vector<int> present = roster.present();
+  std::vector<int> present = roster.present();
+  if (present.empty()) {
+    for (int seat = 0; seat < std::ssize(roster.seats()); ++seat) {
+      if (roster.sign_of(seat).presence != session::Sign::Presence::left && is_held(seat))
+        present.push_back(seat);
+    }
+  }
   if (present.empty()) {
     throw BadInput(
         fmt::format("the pool in {} has no machines; {}", path_.string(), how_to_start()));
@@ -142,9 +168,7 @@ storage::File PoolDir::await(Hash request) const {
 }
 
 bool PoolDir::is_awaited(Hash request) const {
-  const storage::File file(file_of(request), O_RDONLY);
-  struct flock lock = {.l_type = F_WRLCK};
-  return file && fcntl(file.fd(), F_OFD_GETLK, &lock) == 0 && lock.l_type != F_UNLCK;
+  return is_locked(file_of(request), 0, 0);
 }
 
 JobDir job_or_latest_of_pool(const fs::path& path) {

@@ -6,6 +6,7 @@
 //   pool-secret   for the connections between the machines
 //   session/      the registers of protocol/session/job_log.hpp
 //   seats/        those of protocol/session/roster.hpp
+//   seat-locks    empty; each machine locks the byte that has the number of its seat
 //   requests/     each job's description, named by its hash, and its payload
 //   publishers/   a note for each launcher that may be publishing (publisher_fence.hpp)
 //   jobs/1/       and so on: what `--jobs-dir` is to a program, with its ledger, stores and logs
@@ -47,7 +48,13 @@ class PoolDir {
   std::unique_ptr<Registers> seat_registers() const;
   int latest_job() const;
   std::optional<bool> is_settled(int job) const;  // nothing if it cannot tell
-  Resources resources() const;  // of the machines that are present; throws BadInput if none is
+  // A machine keeps the first open, so the system shows whether its process is still there, even
+  // if that has stalled. Where there are no locks, no seat seems to be held.
+  storage::File hold_seat(int seat) const;
+  bool is_held(std::optional<int> seat = std::nullopt) const;  // by default, whether any is
+  // Of the machines that are present, or else of those that have stalled. Throws BadInput if there
+  // are none.
+  Resources resources() const;
   std::string how_to_start() const;
 
   Hash write(const JobRequest& request, std::string_view payload) const;  // throws JobFailed

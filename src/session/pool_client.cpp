@@ -39,6 +39,7 @@ class Submission {
         request_(pool.write(request, payload)),
         client_(*jobs_, *seats_, to_bytes(request_), random_number()) {
     OwnRequests::with([&](auto& all) { all[request_] = {pool.path()}; });
+    client_.wait_while([this] { return pool_.is_held(); });
   }
   Submission(const Submission&) = delete;
   ~Submission() {

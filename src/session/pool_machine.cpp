@@ -73,8 +73,10 @@ void serve_as_machine(const PoolDir& pool, const MachineOptions& options) {
   runner.serve(agent);
   WatchedClock clock;
   bool is_ready = false;
+  storage::File held_seat;
   for (Time stayed_at{}; agent.step(clock.now());) {
     if (agent.seat() && !std::exchange(is_ready, true)) {
+      held_seat = pool.hold_seat(*agent.seat());
       fmt::print("{}\n", name_of_seat(*agent.seat()));
       flush_standard_output();
     }

@@ -67,10 +67,20 @@ def test_a_client_that_is_queued_waits_for_stalled_machines(jobs):
     assert [first.wait(), second.wait()] == [0, 0], second.stderr
 
 
-@pytest.mark.known_issue("a-call-that-is-sent-during-a-stall-of-the-pool-fails")
-def test_so_does_one_that_comes_during_the_stall(jobs):
+def test_so_do_those_that_come_during_the_stall(jobs):
+    """The second comes when the first has marked the machine as lost."""
+    send_signal(stalled := with_descendants(start_pool(jobs, 1).process.pid), signal.SIGSTOP)
+    first = submit(jobs, 1, "drill --blocks 1,1,2")
+    wait_until(lambda: "no machine" in first.stderr, lambda: first.stderr)
+    second = submit(jobs, 2, "drill --blocks 1,1,2")
+    wait_until(lambda: "the pool" in second.stderr, lambda: second.stderr)
+    send_signal(stalled, signal.SIGCONT)
+    assert [first.wait(), second.wait()] == [0, 0], first.stderr + second.stderr
+
+
+def test_but_not_once_the_stalled_machines_have_been_killed(jobs):
     send_signal(stalled := with_descendants(start_pool(jobs, 1).process.pid), signal.SIGSTOP)
     client = submit(jobs, 1, "drill --blocks 1,1,2")
     wait_until(lambda: "no machine" in client.stderr, lambda: client.stderr)
-    send_signal(stalled, signal.SIGCONT)
-    assert client.wait() == 0
+    kill(stalled)
+    assert "no machines left" in client.outcome(1)["reason"]

@@ -29,7 +29,7 @@ Client::State Client::submit(Time now) {
     const bool may_yet_land = proposed_after_ == last.job();
     // It waits for silent machines as long as the client of the running job does.
     if (last.verdict() && is_pool_silent_) is_pool_silent_ = roster_.present().empty();
-    const bool gives_up = last.verdict() ? is_pool_silent_ : is_pool_gone();
+    const bool gives_up = last.verdict() ? is_pool_silent_ && !has_processes_() : is_pool_gone();
     if ((is_cancelling_ || gives_up) && !may_yet_land) return State::withdrawn;
     if (!last.verdict()) return State::queued;
     proposed_after_ = last.job();

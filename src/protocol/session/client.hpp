@@ -3,6 +3,8 @@
 // Submits one job to a pool, and awaits its verdict. A client is no member of the job, and holds no
 // lease: nothing waits for one that has died.
 
+#include <functional>
+
 #include "protocol/session/job_log.hpp"
 #include "protocol/session/roster.hpp"
 
@@ -23,6 +25,11 @@ class Client {
 
   State step(Time now);  // call it until the job is settled or withdrawn
   void cancel() { is_cancelling_ = true; }
+  // Silence does not tell a stalled machine from a dead one. While `has_processes` says that the
+  // process of any machine is still there, the client does not give up.
+  void wait_while(std::function<bool()> has_processes) {
+    has_processes_ = std::move(has_processes);
+  }
 
   // Its own job, once that is running. Before that, the one that it waits for.
   const JobLog& log() const { return latest_.log(); }
@@ -32,13 +39,14 @@ class Client {
 
  private:
   void watch_machines(Time now);
-  bool is_pool_gone() const { return is_pool_silent_ && !has_seen_life_; }
+  bool is_pool_gone() const { return is_pool_silent_ && !has_seen_life_ && !has_processes_(); }
   State submit(Time now);
   State await(Time now);
 
   LatestJob latest_;
   Roster roster_;
   Bytes submission_;
+  std::function<bool()> has_processes_ = [] { return false; };
   std::optional<int> proposed_after_;  // the job after which an unanswered proposal may yet land
   std::optional<Time> watched_at_;
   bool is_answered_ = true;
