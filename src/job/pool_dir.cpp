@@ -167,9 +167,7 @@ storage::File PoolDir::await(Hash request) const {
   return file;
 }
 
-bool PoolDir::is_awaited(Hash request) const {
-  return is_locked(file_of(request), 0, 0);
-}
+bool PoolDir::is_awaited(Hash request) const { return is_locked(file_of(request), 0, 0); }
 
 JobDir job_or_latest_of_pool(const fs::path& path) {
   if (!PoolDir::is_at(path)) return JobDir(path);

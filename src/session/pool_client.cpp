@@ -47,8 +47,7 @@ class Submission {
     pool_.remove(request_);
   }
 
-  // Returns false if it has taken the job back, which is then to be sent again.
-  bool await(const session::PoolProgress::Hook& on_progress) {
+  void await(const session::PoolProgress::Hook& on_progress) {
     const StopSignals signals(on_progress ? StopSignals::Sigint::leave
                                           : StopSignals::Sigint::count);
     session::PoolProgress progress(pool_, on_progress);
@@ -57,10 +56,6 @@ class Submission {
       while (StopSignals::count() == 0 && !is_cancelled_here() && step()) {
         fail_if_stuck();
         progress.show(client_, state_);
-        if (progress.waits_for_a_lost_machine()) {
-          cancel();
-          return client_.log().verdict() != Verdict{Verdict::Kind::cancelled};
-        }
         std::this_thread::sleep_for(
             std::clamp<Duration>((Clock::now() - began_at) / 50, 1ms, Timeouts::pool_poll));
       }
@@ -70,7 +65,6 @@ class Submission {
       throw;
     }
     cancel();
-    return true;
   }
 
   detail::PoolOutcome outcome() const {
@@ -196,16 +190,15 @@ std::uint32_t own_umask() {
 
 detail::PoolOutcome run_in(const std::string& cwd, const PoolDir& pool,
                            const detail::PoolJob& job) {
-  while (true) {
-    const JobRequest request{{job.executable, job.command, cwd, program_of({}).hash_seed},
-                             job.server_key,
-                             pool.resources().machines,
-                             random_number(),
-                             objects::name_of_server(),
-                             own_umask()};
-    Submission submission(pool, request, job.payload);
-    if (submission.await(job.on_progress)) return submission.outcome();
-  }
+  const JobRequest request{{job.executable, job.command, cwd, program_of({}).hash_seed},
+                           job.server_key,
+                           pool.resources().machines,
+                           random_number(),
+                           objects::name_of_server(),
+                           own_umask()};
+  Submission submission(pool, request, job.payload);
+  submission.await(job.on_progress);
+  return submission.outcome();
 }
 
 bool cancel_running_job(const PoolDir& pool, const auto& is_meant) {

@@ -58,13 +58,6 @@ void PoolProgress::show(const Client& client, Client::State state) {
   see_to_lost_seats();
 }
 
-bool PoolProgress::waits_for_a_lost_machine() const {
-  if (!ledger_ || job_of_program_ != 1) return false;
-  const std::optional<CoordinatorStatus>& status = ledger_->latest().coordinator_status;
-  return status && status->awaits_second_store && !ledger_->latest().record->view->started() &&
-         roster_.present().size() == 1;
-}
-
 void PoolProgress::show_ledger(int job) {
   const SequenceDir sequence(pool_.job(job).path());
   if (const int latest = sequence.latest_job(); std::exchange(job_of_program_, latest) != latest) {

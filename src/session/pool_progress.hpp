@@ -16,8 +16,6 @@ class PoolProgress {
   PoolProgress(const PoolDir& pool, const Hook& hook);
 
   void show(const Client& client, Client::State state);  // call it often
-  // Whether the job has run no callback, since it counts on a second machine that the pool lacks.
-  bool waits_for_a_lost_machine() const;
 
  private:
   void show_ledger(int job);
