@@ -43,8 +43,6 @@ void become_job(bw::Handover handover, const std::string& program, const Words& 
     handover.finished_jobs = sequence.has_result(latest) ? latest : latest - 1;
   }
   handover.put_in_environment();
-  // Each machine starts its own interpreter, and all must agree on Python's hash() of a string.
-  if (handover.node) setenv(bw::hash_seed_variable, "0", /*replace=*/0);
   become(program, command);
 }
 

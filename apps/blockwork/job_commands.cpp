@@ -184,7 +184,7 @@ int resume(const Words& words) {
       bw::JobDir(job.first_node ? bw::fs::path(handover.node->dir) : bw::program_dir_of(dir, job)));
   if (handover.node && !handover.node->name.empty())
     handover.ticket = bw::draw_ticket_for(*handover.node, handover.from_start);
-  setenv(bw::hash_seed_variable, job.hash_seed.c_str(), /*replace=*/0);
+  setenv(bw::hash_seed_variable, job.hash_seed.c_str(), /*replace=*/1);
   become_job(handover, job.executable, job.command);
 }
 

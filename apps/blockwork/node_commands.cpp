@@ -4,6 +4,7 @@
 
 #include "commands.hpp"
 #include "job/ledger_client.hpp"
+#include "job/program_dir.hpp"
 #include "launcher/gate.hpp"
 #include "runtime/words.hpp"
 #include "storage/permissions.hpp"
@@ -192,12 +193,14 @@ std::optional<bw::Ticket> ticket_for(const bw::NodeOptions& node, const Texts& t
   return may_wait ? std::nullopt : bw::draw_ticket_for(node);
 }
 
-bool began_on_several(const bw::NodeOptions& node) try {
-  if (node.machines > 1) return false;
+// Machines that join through peers are too many for each to ask the ledger.
+std::optional<bool> began_on_several(const bw::NodeOptions& node) try {
+  if (node.machines > 1 && !node.peers.empty()) return std::nullopt;
   bw::LedgerClient ledger(node.ledger);
-  return ledger.refresh() && ledger.latest().record && ledger.latest().record->began_on_several;
+  if (!ledger.refresh() || !ledger.latest().record) return std::nullopt;
+  return ledger.latest().record->began_on_several;
 } catch (const std::runtime_error&) {  // The launcher will say what is wrong with the ledger.
-  return false;
+  return std::nullopt;
 }
 
 }  // namespace
@@ -236,12 +239,16 @@ int node(const Words& words) {
   claim(node.ledger.dir);
   if (!texts.logs.empty()) link_logs(node, texts.logs);
   node.jobs_dir = whole_path(texts.sequence_dir);
-  node.began_on_several = began_on_several(node);
+  const std::optional<bool> on_several = began_on_several(node);
+  node.began_on_one = on_several == false;
+  node.began_on_several = on_several == true;
   const bw::Handover handover{.resumed = texts.resumed,
                               .node = node,
                               .takes_turns = !node.jobs_dir.empty(),
                               .start = texts.start,
                               .ticket = ticket_for(node, texts)};
+  // Each machine starts its own interpreter, and all must agree on Python's hash() of a string.
+  setenv(bw::hash_seed_variable, bw::hash_seed_at_start().c_str(), /*replace=*/1);
   become_job(handover, program.front(), program);
 }
 

@@ -2,13 +2,18 @@
 
 namespace bw {
 
-JobPosition EarlierJobs::position_of(Hash identity, int serial) const {
-  return {.ordinal = ordinal_, .serial = serial + jobs_not_made_, .identity = identity};
+JobPosition EarlierJobs::position_of(JobPosition launched) const {
+  launched.ordinal = ordinal_;
+  launched.serial += jobs_not_made_;
+  return launched;
 }
 
-const EarlierJobs::Job* EarlierJobs::find(const JobPosition& position) const {
+const EarlierJobs::Job* EarlierJobs::find(const JobPosition& position) {
   // Without the first jobs, one that seems to have been passed over may only be missing.
   const bool has_all = !jobs_.empty() && jobs_.front().file.position.ordinal == 0;
+  const auto distance = [&](const JobPosition& earlier) {
+    return std::pair(earlier.call_site != position.call_site, earlier.serial);
+  };
   const Job* same = nullptr;
   const Job* in_its_place = nullptr;
   for (const Job& job : jobs_) {
@@ -16,10 +21,15 @@ const EarlierJobs::Job* EarlierJobs::find(const JobPosition& position) const {
     // One with a lower serial has been made again, and not launched.
     if (job.is_taken || !earlier.named_dir.empty() || earlier.serial < position.serial) continue;
     if (earlier.identity == position.identity && (has_all || earlier.serial == position.serial) &&
-        (same == nullptr || earlier.serial < same->file.position.serial)) {
+        (same == nullptr || distance(earlier) < distance(same->file.position))) {
       same = &job;
     }
     if (earlier.ordinal == position.ordinal) in_its_place = &job;
+  }
+  if (same != nullptr && same->file.position.call_site != position.call_site &&
+      storage::status_of(JobDir(same->dir).last_delivery())) {
+    expect_other_jobs();
+    return nullptr;
   }
   return same != nullptr || expects_other_jobs_ ? same : in_its_place;
 }

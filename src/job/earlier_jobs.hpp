@@ -4,7 +4,8 @@
 //
 // A program may pass over the jobs whose output is there, so counting launches will not do. Nor
 // will the identity alone, which all jobs of a sweep in C++ may share. So a job is known by its
-// identity, and among its equals by how many jobs had been made before it.
+// identity, and among its equals by its call site, and then by how many jobs had been made before
+// it.
 
 #include "job/job_dir.hpp"
 
@@ -22,11 +23,12 @@ class EarlierJobs {
   explicit EarlierJobs(std::vector<Job> jobs) : jobs_(std::move(jobs)) {}  // in the order of launch
 
   // Where a job that is launched now would have stood, had the program passed over nothing.
-  JobPosition position_of(Hash identity, int serial) const;
+  JobPosition position_of(JobPosition launched) const;
 
   // For a job that has no directory of its own. If none has its identity, but one stands at its
-  // position, this returns that, so that the change is refused. Null if the job is new.
-  const Job* find(const JobPosition& position) const;
+  // position, this returns that, so that the change is refused. Null if the job is new, as it is
+  // if its equal has finished at another call site, since the program may have skipped that one.
+  const Job* find(const JobPosition& position);
   const Job* in(const fs::path& dir) const;  // null if it has been taken
 
   // Call one of these for each launch. No job is found twice.

@@ -35,11 +35,12 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Network, listen, advertise, node_port, first_
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LedgerPlace, dir, endpoints, key, ca, certificate, private_key)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NodeOptions, name, dir, secret, network, ledger, machines,
                                    processes, share_with, peers, jobs_dir, is_slurms, lasting_copy,
-                                   private_parent, began_on_several)
+                                   private_parent, began_on_one, began_on_several)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Resources, machines, workers, memory_bytes, over_network,
                                    workers_per_core)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Program, executable, command, cwd, hash_seed)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(JobPosition, ordinal, serial, identity, named_dir, program_dir)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(JobPosition, ordinal, serial, identity, call_site, named_dir,
+                                   program_dir)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(JobFile, executable, command, cwd, hash_seed, host, position,
                                    fingerprint, machines, processes, ledger, own_etcd, node,
                                    first_node, start, resources_by_request, node_instances)

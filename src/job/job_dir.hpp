@@ -49,8 +49,10 @@ struct NodeOptions {
   std::string jobs_dir;      // empty unless the program may run several jobs; see job_sequence.hpp
   bool is_slurms = false;    // `blockwork slurm` started it, and `jobs_dir` is that command's
   std::string lasting_copy;  // it overrides the program's
-  std::string private_parent;     // the folder above the store, if that is the job's
-  bool began_on_several = false;  // as the record says; only a machine that is alone asks it
+  std::string private_parent;  // the folder above the store, if that is the job's
+  // What the record said when the command was given. Both are false if there was none.
+  bool began_on_one = false;
+  bool began_on_several = false;
 };
 
 inline constexpr const char* hash_seed_variable = "PYTHONHASHSEED";
@@ -72,6 +74,7 @@ struct JobPosition {
   int ordinal = 0;  // how many jobs the program had launched before this one
   int serial = 0;   // how many it had made, with this one and those that it never launched
   Hash identity;    // the fingerprint; or, if another process runs the job, what the program knows
+  Hash call_site;   // of Plan::call_site
   std::string named_dir;    // the directory, if the program's code chose one for this job
   std::string program_dir;  // unless it is this job's own. Relative to that, if it lies inside
 };

@@ -5,6 +5,7 @@
 #include <pthread.h>
 #include <unistd.h>
 
+#include <fstream>
 #include <mutex>
 #include <ranges>
 #include <set>
@@ -67,18 +68,19 @@ class ProgramDir {
     return *dir;
   }
 
-  JobPlace begin(const RunOptions& options, Hash identity, int serial) {
+  JobPlace begin(const RunOptions& options, const JobPosition& launched) {
     const std::lock_guard lock(mutex_);
     look_back(options);
     if (StopSignals::count() > 0) stop();
     if (getpid() != process_) earlier_.expect_other_jobs();  // A child keeps no finished job.
-    JobPlace place{.position = earlier_.position_of(identity, serial)};
+    JobPlace place{.position = earlier_.position_of(launched)};
     place.position.named_dir = named_dir_of(options);
     if (const EarlierJobs::Job* earlier = find(place.position)) {
       earlier_.take(*earlier, place.position);
       place.dir = earlier->dir;
       place.position = earlier->file.position;
-      place.position.identity = identity;
+      place.position.identity = launched.identity;
+      place.position.call_site = launched.call_site;
       place.resumed = true;
       place.is_new = options.is_library_call && options.dir.empty();
     } else {
@@ -172,7 +174,7 @@ class ProgramDir {
   }
 
   // A directory that the code names may have been moved, or may have a new name in each run.
-  const EarlierJobs::Job* find(const JobPosition& position) const {
+  const EarlierJobs::Job* find(const JobPosition& position) {
     if (position.named_dir.empty()) return earlier_.find(position);
     if (const EarlierJobs::Job* given = earlier_.in(handover_.resume_dir)) {
       const JobPosition& earlier = given->file.position;
@@ -325,11 +327,21 @@ class ProgramDir {
 
 }  // namespace
 
+// A script may set the variable later, which does not change its own seed.
+std::string hash_seed_at_start() {
+  const std::string prefix = std::string(hash_seed_variable) + "=";
+  std::ifstream environment("/proc/self/environ");
+  for (std::string entry; std::getline(environment, entry, '\0');) {
+    if (entry.starts_with(prefix) && entry != prefix && entry != prefix + "random")
+      return entry.substr(prefix.size());
+  }
+  return "0";
+}
+
 Program program_of(const RunOptions& options) {
   std::error_code ignored;
   Program program{fs::read_symlink("/proc/self/exe", ignored), options.command, start_directory};
-  const char* const seed = std::getenv(hash_seed_variable);
-  if (seed != nullptr && *seed >= '0' && *seed <= '9') program.hash_seed = seed;
+  program.hash_seed = hash_seed_at_start();
   return program;
 }
 
@@ -375,11 +387,11 @@ std::string resume_command(const JobDir& dir, const JobFile& file, bool from_sta
   return command_on(from_start ? "resume --from-start" : "resume", named);
 }
 
-JobPlace Turn::begin(const RunOptions& options, Hash identity, int serial) {
+JobPlace Turn::begin(const RunOptions& options, const JobPosition& launched) {
   stands_alone_ = options.command.empty();
   is_library_call_ = options.is_library_call;
   place_ = stands_alone_ ? JobPlace{.dir = dir_by_options(options), .is_new = options.dir.empty()}
-                         : ProgramDir::of_this_process().begin(options, identity, serial);
+                         : ProgramDir::of_this_process().begin(options, launched);
   if (place_->is_new) held_ = HeldFolder::own(place_->dir);
   return *place_;
 }

@@ -11,6 +11,9 @@
 
 namespace bw {
 
+// For the interpreters that this process starts; see Program::hash_seed.
+std::string hash_seed_at_start();
+
 // What a resume of a job that is launched with these options is to run.
 Program program_of(const RunOptions& options);
 
@@ -39,9 +42,9 @@ class Turn {
   Turn(const Turn&) = delete;
   ~Turn();
 
-  // Chooses the directory for the `serial`th job that the program has made. Throws BadInput, or
+  // Chooses the directory for a job, given its serial, identity and call site. Throws BadInput, or
   // JobFailed if the program has been asked to stop.
-  JobPlace begin(const RunOptions& options, Hash identity, int serial);
+  JobPlace begin(const RunOptions& options, const JobPosition& launched);
   void finish() { is_done_ = true; }
 
  private:

@@ -199,7 +199,7 @@ void refuse_other_orders(const Record& record, const detail::Plan& plan, const J
   for (const auto& [name, digest] : plan.orders) names.push_back(name);
   if (names.empty()) names.emplace_back("a variable of the environment");
   throw BadInput(fmt::format(
-      "the job's callbacks can see {}, and that is not as it was in the earlier run. The saved "
+      "the job may depend on {}, and that is not as it was in the earlier run. The saved "
       "work is kept. If it cannot change the answer: {}{} --any-order. To compute it all again: {}",
       fmt::join(names, " and "), resume_command(dir, file),
       is_said_to_be_unchanged() ? " --unchanged" : "",

@@ -47,6 +47,13 @@ def test_two_fleets_in_turn_go_on_from_an_unreliable_bucket_with_the_output_in_s
     assert fleets.events("retrieval") and objects_in_bucket(s3) == []
 
 
+def test_several_machines_go_on_with_a_job_that_began_on_one(jobs):
+    fleets = Fleets(jobs, Census(jobs.folder)).start(1)
+    fleets.advance_until(lambda status: status.get("lasting_round"))
+    fleets.vanish()
+    fleets.start(2).finish()
+
+
 def test_a_bucket_shows_nothing_of_the_states(jobs, s3, drill):
     fleets = Fleets(jobs, drill, node_options="--lasting-copy s3://bucket/copies").start(2)
     fleets.commit()

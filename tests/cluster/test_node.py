@@ -227,8 +227,9 @@ def test_a_node_with_another_plan_is_refused(jobs, start_node):
     assert other.wait() == 2 and "another" in other.stderr
 
 
-def test_machines_agree_on_the_hash_of_a_python_string(start_node, monkeypatch):
-    monkeypatch.delenv("PYTHONHASHSEED", raising=False)
+@pytest.mark.parametrize("seed", [None, "random"])
+def test_machines_agree_on_the_hash_of_a_python_string(start_node, monkeypatch, seed):
+    monkeypatch.setenv("PYTHONHASHSEED", seed) if seed else monkeypatch.delenv("PYTHONHASHSEED", raising=False)
     nodes = [start_node(name, [sys.executable, "-c", "print(hash('eddy'))"]) for name in NAMES]
     assert [node.wait() for node in nodes] == [0] * 3
     assert len({int(node.stdout) for node in nodes}) == 1

@@ -3,16 +3,12 @@
 Once a bug is fixed, its test loses the mark and moves to the file of its subject.
 """
 
-import gc
 import operator
-import weakref
 
 import numpy as np
 import pytest
 from refusals import must_not_raise
 from test_sliding import SST, sliding_job
-
-import blockwork as bw
 
 known_issue = pytest.mark.known_issue
 pytestmark = pytest.mark.filterwarnings("ignore::UserWarning", "ignore::FutureWarning")
@@ -35,16 +31,3 @@ def test_a_sliding_job_reads_only_one_of_two_variables_that_run_opposite_ways(ru
         total = job.scan_windows(int, 0, operator.add)
         with must_not_raise("different orders"):
             assert run(job, machines=1, processes=1).get(total) == SST.sum()
-
-
-@known_issue("a-job-that-its-callbacks-name-is-never-freed")
-def test_a_job_that_its_callbacks_name_frees_its_input(run):
-    def analyse():
-        cells, job = np.ones(4), bw.Job(blocks=2)
-        job.load(lambda block: cells.sum() / job.grid.block_count)
-        run(job, machines=1, processes=1)
-        return weakref.ref(cells)
-
-    cells = analyse()
-    gc.collect()
-    assert cells() is None

@@ -113,19 +113,30 @@ SETTINGS = {
                          "value = lambda: sum(i * cell for i, cell in enumerate(cells))", {}, ""),
     "a set under a seed": (WALKS, SEED, ""),
     "a set that a callback makes under a seed": (MAKES, SEED, ""),
+    "a difference of sets under a seed": (DERIVES.replace("{'w'}", "{'w'} | {'x'}"), SEED, ""),
+    "a seed that the script sets too late": ("os.environ['PYTHONHASHSEED'] = '7'\n" + MAKES, SEED, ""),
     "hash under a seed": (HASHES, SEED, ""),
     "a set": (WALKS, {}, "resume"),
     "a set in a dict": (f"groups = dict(all={NAMES})\nvalue = lambda: " + WEIGHED.format("groups['all']"),
                         {}, "resume"),
     "a set in a module": (ELSEWHERE + "value = lambda: " + WEIGHED.format("physics.NAMES"),
                           {"lib/physics.py": f"NAMES = {NAMES}"}, "resume"),
+    "a set behind an object of NumPy": (WALKS + "\nhidden = np.vectorize(lambda cell, value=value: value())\n"
+                                        "value = lambda: int(hidden(0))", {}, "resume"),
+    "a set that is given to a method called add": (
+        f"names = {NAMES}\nclass Sum:\n    def add(self, among): return {WEIGHED.format('among')}\n"
+        "value = lambda: Sum().add(names)", {}, "resume"),
+    "a set beside one that is only asked": (WALKS + " + ('u' in {'u', 'v', 'w'}) + len(set('uv'))", {}, "resume"),
+    "a difference of a keyword argument": (
+        f"names = {NAMES}\nweigh = lambda *, among: " + WEIGHED.format("among - {'w'}") +
+        "\nvalue = functools.partial(weigh, among=names)", {}, "pool resume"),
     "a difference of sets": (DERIVES, {}, "pool resume"),
     "hash": (HASHES, {}, "pool resume"),
 }
 
 # For each line that it is sent, it runs that, and then a job here and on the pool.
 CLIENT = """
-import importlib, json, os, sys, tempfile
+import functools, importlib, json, os, sys, tempfile
 import numpy as np, blockwork as bw
 {}
 
@@ -214,7 +225,7 @@ def check_setting(folder, start_client, definitions, world, may_refuse):
     def by_script():
         return float((folder / "right").read_text())
 
-    job.change({"$PYTHONHASHSEED": None})
+    job.change({"$PYTHONHASHSEED": "random"})
     remedies = {"--from-start": lambda: resumed(job, "--from-start") == by_script() == resumed(job)}
     check(resumed(job, "--unchanged"), by_script(), remedies if "resume" in may_refuse else {})
 

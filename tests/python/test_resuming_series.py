@@ -143,17 +143,3 @@ def test_a_script_is_resumed_although_its_children_have_made_calls(jobs):
         fail_once()
     """)
     assert printed(jobs, ["resume", *Path().glob("blockwork-*")]) == "1.0 3.0 6.0\n"
-
-
-@pytest.mark.known_issue("jobs-with-one-fingerprint-are-confused-if-one-is-skipped")
-def test_nor_is_a_job_given_the_result_of_a_skipped_one_with_the_same_fingerprint():
-    fail_here("""
-        for member in "2" if os.path.exists("mended") else "12":
-            pathlib.Path("namelist").write_text(member)
-            job = bw.Job(blocks=1)
-            job.load(lambda: pathlib.Path("namelist").read_text(), rereadable=True)
-            read = job.merge(int, max)
-            print(job.run().get(read))
-            fail_once()
-    """, "--dir", "job")
-    assert blockwork("resume job --unchanged").stdout in ("", "2\n")

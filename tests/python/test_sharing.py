@@ -6,6 +6,7 @@ import enum
 import functools
 import operator
 import random
+import shutil
 import sys
 from types import SimpleNamespace
 
@@ -160,8 +161,10 @@ def test_a_job_that_hashes_strings_is_resumed_only_with_the_same_hashes(jobs, sc
         monkeypatch.setenv("PYTHONHASHSEED", str(seed))
         return jobs.spawn(command, tmp_path / f"{seed}-{len(command)}").wait()
 
-    assert status(1, sys.executable, path) == 0
-    assert [status(seed, BLOCKWORK, "resume", "job", "--unchanged") for seed in (2, 1)] == [2, 0]
+    for first, expected in ("random", 2), (1, 0):  # A resume takes over the first seed, whatever its own is.
+        shutil.rmtree(tmp_path / "job", ignore_errors=True)
+        assert status(first, sys.executable, path) == 0
+        assert status(2 + expected, BLOCKWORK, "resume", "job", "--unchanged") == expected
 
 
 def test_the_functions_of_fields_steps_and_conditions_are_seeded_too(run, tmp_path):

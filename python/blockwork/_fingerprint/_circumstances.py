@@ -25,7 +25,7 @@ def _present_directory() -> str:
 start_directory = _present_directory()
 
 
-def _is_temporary(path: Path) -> bool:
+def is_temporary(path: Path) -> bool:
     """Such a folder has a new name in each run."""
     if path.is_relative_to(start_directory):
         path = path.relative_to(start_directory)
@@ -34,7 +34,7 @@ def _is_temporary(path: Path) -> bool:
 
 def _folder(is_node: bool) -> str:
     """The one that the script has entered. A machine may keep its copies of files anywhere."""
-    if _is_temporary(folder := Path(_present_directory())):
+    if is_temporary(folder := Path(_present_directory())):
         return "."
     if folder.is_relative_to(start_directory):
         return str(folder.relative_to(start_directory))
@@ -64,4 +64,4 @@ def variables_set(words: set[str]) -> dict[str, str]:
     """
     return {f"the variable {name}": ascii(os.environ[name]) for name in words.intersection(os.environ)
             if f"{name}={os.environ[name]}" not in _environment_at_start()
-            and not _is_temporary(Path(os.environ[name]))}
+            and not is_temporary(Path(os.environ[name]))}

@@ -11,6 +11,7 @@ import enum
 import functools
 import inspect
 import numbers
+import random
 import sys
 import types
 from collections.abc import Callable, Container, Iterable, Iterator
@@ -36,6 +37,10 @@ _BLIND_METHODS = {"__contains__", "add", "discard", "isdisjoint", "issubset", "i
 _MAKERS = {"difference", "frozenset", "intersection", "set", "symmetric_difference", "union"}
 _HOLDERS = (dict, list, tuple, set, frozenset, collections.deque, functools.partial, property, staticmethod,
             classmethod, type, FunctionType, types.MethodType, types.MappingProxyType, types.SimpleNamespace)
+
+
+def _steps(code: types.CodeType) -> list[dis.Instruction]:
+    return [step for step in instructions(code) if step.opname != "EXTENDED_ARG"]
 
 
 def _span(step: dis.Instruction) -> tuple[tuple[int, int], tuple[int, int]]:
@@ -69,6 +74,17 @@ class _Uses:
         """`name` is that of a variable or an attribute. It ends in [] if that holds the set as one of its items."""
         return max((self._in(code, name) for code in self._codes), default=_Use.BLIND) if name else _Use.WALKS
 
+    @functools.cached_property
+    def of_made_sets(self) -> _Use:
+        """Of those that the functions write in braces, or get from `set` or from a method such as `union`."""
+        uses = [_Use.BLIND]
+        for code in self._codes:
+            steps = _steps(code)
+            for at, step in enumerate(steps):
+                if step.opname == "BUILD_SET" or (step.opcode in dis.hasname and step.argval in _MAKERS):
+                    uses.append(self._at(steps, at, _Use.DERIVES))
+        return max(uses)
+
     def _in(self, code: types.CodeType, name: str) -> _Use:
         if (name, code) not in self._known:
             self._known[name, code] = _Use.WALKS  # for a function that calls itself
@@ -77,7 +93,7 @@ class _Uses:
         return self._known[name, code]
 
     def _all_in(self, code: types.CodeType, name: str, is_item: bool) -> Iterator[_Use]:
-        steps = [step for step in instructions(code) if step.opname != "EXTENDED_ARG"]
+        steps = _steps(code)
         for at, step in enumerate(steps):
             is_for_closure = step.opname == "LOAD_CLOSURE" or (
                 step.opname.startswith("LOAD_FAST") and name in code.co_freevars + code.co_cellvars)
@@ -120,12 +136,18 @@ class _Uses:
         place = _place_in_call(steps, at, call)
         uses = [self._in(code, code.co_varnames[place]) if place < code.co_argcount else seen
                 for code in self._codes if code.co_qualname.rpartition("<locals>.")[2] in callee]
-        is_blind = not any(uses) if uses else (_BLIND_FUNCTIONS | _BLIND_METHODS).intersection(callee)
+        is_own = any(code.co_name in callee for code in self._codes)  # as a method of any name may be
+        is_blind = not any(uses) if uses else not is_own and (_BLIND_FUNCTIONS | _BLIND_METHODS).intersection(callee)
         return _Use.BLIND if is_blind else max([seen, *uses])
 
 
 def _is_own_function(value: Any) -> bool:
     return inspect.isfunction(value) and is_analysts_code(value)
+
+
+def own_functions(code: Iterable[Any]) -> list[Any]:
+    """They are further roots for `Orders`, which does not look for them in a library's objects, such as a graph."""
+    return list(filter(_is_own_function, code))
 
 
 def _is_generated(code: types.CodeType) -> bool:
@@ -175,6 +197,24 @@ def _leaves(members: Iterable[Any]) -> Iterator[Any]:
         yield from _leaves(one) if isinstance(one, (tuple, frozenset)) else [one]
 
 
+def _table_of(members: Any) -> list[list[Any]]:
+    """What a set that is made from this one inherits of its table: its own order, and that of a copy."""
+    kind: Any = set if isinstance(members, set) else frozenset
+    return [list(kind.__iter__(members)), list(set(members))]
+
+
+def _filling(members: Any) -> Any:
+    """What gives a new set the same table. That depends on which of two colliding members came first, and on whether
+    it was sized at once, as for a dict. None if no such order is found, as may be after members were removed."""
+    order, table = list(members), _table_of(members)
+    for attempt in range(200 if len(order) <= 100 else 1):
+        for filling in order, dict.fromkeys(order):
+            if _table_of(set(filling)) == table:
+                return filling
+        random.Random(attempt).shuffle(order)
+    return None
+
+
 class Orders:
     """Finds the sets, among all that `roots` can reach, whose order the analyst's code may see.
 
@@ -198,19 +238,32 @@ class Orders:
             names[id(one)] |= {name and f"{name}[]" if is_table else "" for name in names[id(holder)] or {""}}
         uses = _Uses({one.__code__ for one in found if _is_own_function(one) and not _is_generated(one.__code__)})
         self.sets: list[tuple[str, Any]] = []
-        self._by_seed = ["`hash` of a string"] if id(hash) in names else []
+        self._sources: dict[int, Any] = {}  # the sets from which others are made
+        self._by_seed: list[tuple[str, Any]] = [("`hash` of a string", frozenset())] if id(hash) in names else []
         for one in filter(_is_set, found):
-            self._add(one, max(names[id(one)]), max(map(uses.of, names[id(one)])))
+            use = max(map(uses.of, names[id(one)]))
+            # It may be passed on in ways that cannot be followed, and so go into any set that the functions make.
+            self._add(one, max(names[id(one)]), use and max(use, uses.of_made_sets))
 
     def _add(self, members: Any, name: str, use: _Use) -> None:
         if len(members) > 1 and use:
             self.sets.append((f"the order of the set `{name}`" if name else "the order of a set", members))
-        if use is _Use.DERIVES and not all(isinstance(one, (numbers.Number, np.bool_)) for one in _leaves(members)):
-            self._by_seed.append(f"the order of a set that is made from `{name}`")
+        if use is _Use.DERIVES:
+            self._sources[id(members)] = members
+            if not all(isinstance(one, (numbers.Number, np.bool_)) for one in _leaves(members)):
+                self._by_seed.append((f"the order of a set that is made from {name and f'`{name}`' or 'another'}",
+                                      members))
+
+    def recipe(self, members: Any) -> tuple[type, list[Any], Any]:
+        """The arguments of `in_order` for one of `sets`."""
+        filling = _filling(members) if id(members) in self._sources else None
+        return set if isinstance(members, set) else frozenset, list(members), filling
 
     def digests(self, digest_of: Callable[[Any], str]) -> dict[str, str]:
         """By the words for each. They are equal in two interpreters if callbacks see the same in both."""
-        found = collections.defaultdict(list, {words: [str(hash("blockwork"))] for words in self._by_seed})
+        found = collections.defaultdict(list)
+        for words, members in self._by_seed:
+            found[words].append(digest_of([hash("blockwork"), _table_of(members)]))
         for words, members in self.sets:
             found[words].append(digest_of(list(members)))
         return {words: " ".join(sorted(digests)) for words, digests in sorted(found.items())}
@@ -226,14 +279,14 @@ class Orders:
 class InOrder:
     """The base of a set that is walked in the order in which it was given its members. A pool's machines have these."""
 
-    def __new__(cls: Any, members: Iterable[Any] = ()) -> Any:
+    def __new__(cls: Any, members: Iterable[Any] = (), filling: Any = None) -> Any:
         order = dict.fromkeys(members)
-        self = cls.__bases__[1].__new__(cls, order)
-        getattr(self, "update", len)(order)
+        self = cls.__bases__[1].__new__(cls, filling or order)
+        getattr(self, "update", len)(filling or order)
         self._order = order
         return self
 
-    def __init__(self, members: Iterable[Any] = ()) -> None:
+    def __init__(self, members: Iterable[Any] = (), filling: Any = None) -> None:
         """That of `set` would empty it."""
 
     def __iter__(self: Any) -> Iterator[Any]:
@@ -251,5 +304,5 @@ class InOrder:
 _IN_ORDER: dict[type, type] = {kind: type(kind.__name__, (InOrder, kind), {}) for kind in (set, frozenset)}
 
 
-def in_order(kind: type, members: list[Any]) -> Any:
-    return _IN_ORDER[kind](members)
+def in_order(kind: type, members: list[Any], filling: Any = None) -> Any:
+    return _IN_ORDER[kind](members, filling)

@@ -128,8 +128,7 @@ class FreezerOfCalls(Freezer):
     """The client's. Pickle asks no reducer about a set, a number or a text, and this way costs a call for each."""
 
     def __init__(self, job: Any, orders: Orders) -> None:
-        self._sets = {id(one): (number, set if isinstance(one, set) else frozenset, list(one))
-                      for number, (_, one) in enumerate(orders.sets)}
+        self._sets = {id(one): (number, *orders.recipe(one)) for number, (_, one) in enumerate(orders.sets)}
         self._values = SentValues()
         super().__init__(job, SharedObjects())
 
@@ -151,9 +150,9 @@ class Thawer(pickle.Unpickler):
     def persistent_load(self, sent: Any) -> Any:
         if len(sent) == 2:
             return self._values.persistent_load(sent)
-        number, kind, members = sent
+        number, *recipe = sent
         if number not in self._sets:
-            self._sets[number] = in_order(kind, members)
+            self._sets[number] = in_order(*recipe)
         return self._sets[number]
 
 

@@ -81,6 +81,11 @@ def run_options(keywords: Mapping[str, Any]) -> Any:
     return options
 
 
+def is_found_among_others(options: Any) -> bool:
+    """Whether a resume must tell the job from the script's others, since the code names no directory for it."""
+    return bool(options.command) and options.dir == from_command_line().dir
+
+
 def of_pool(keywords: Mapping[str, Any]) -> Any:
     """The options with which a call is sent to a pool, or None if it runs here. `keywords` may hold any others."""
     chosen = {name: keywords[name] for name in keywords.keys() & {"pool", "check"}}

@@ -13,7 +13,7 @@ from typing import Any, TypeVar
 from .. import _engine
 from .._errors import BadInput, JobFailed
 from .._fingerprint import _identity
-from .._fingerprint._orders import Orders
+from .._fingerprint._orders import Orders, own_functions
 from . import _notebook, _options
 
 Function = TypeVar("Function", bound=Callable[..., Any])
@@ -96,18 +96,26 @@ def _key_of_server() -> str:
                                     for folder in folders for path in (folder, os.path.dirname(folder)))])
 
 
+def _with_task(freezer: Any, task: Any) -> Any:
+    try:
+        freezer.dump(task)
+    except (TypeError, NotImplementedError, pickle.PicklingError) as error:
+        raise BadInput(f"the job cannot be sent to a pool ({error}): make that object inside your function, or "
+                       "run this job here, with pool=False") from None
+    return freezer
+
+
 def _payload(task: Any, job: Any, is_self_contained: bool) -> tuple[bytes, Any]:
     """Also returns the generators that the job may draw from."""
     from ._freezing import Fingerprint, FreezerOfCalls  # cloudpickle is imported only when it is needed
 
     left_out = job._left_out if job else ()
     orders = Orders(roots := [task, job and job._variables.callbacks], left_out)
-    freezer = FreezerOfCalls(job, orders)
-    try:
-        freezer.dump(task)
-    except (TypeError, NotImplementedError, pickle.PicklingError) as error:
-        raise BadInput(f"the job cannot be sent to a pool ({error}): make that object inside your function, or "
-                       "run this job here, with pool=False") from None
+    freezer = _with_task(FreezerOfCalls(job, orders), task)
+    if functions := own_functions(freezer.code):
+        first, orders = orders, Orders(roots := [*roots, *functions], left_out)
+        if orders.digests(repr) != first.digests(repr):
+            freezer = _with_task(FreezerOfCalls(job, orders), task)
     if freezer.code and not is_self_contained:
         raise BadInput(f"`{freezer.code[0].__name__}` is your own code, and a pool's machines do not see what this "
                        "process has set in a package or in its environment. If the job takes nothing from there, say "

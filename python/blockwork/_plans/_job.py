@@ -19,9 +19,10 @@ from ._algorithm_steps import AlgorithmSteps
 from .._fingerprint._arguments import describes_its_steps
 from ._block import Answer, Merged, Outbox, PlanContext, RoutedOutbox, takes_block, with_block
 from .._reading._adjacency import Adjacency
+from .._fingerprint._call_site import call_site
 from .._fingerprint._code import is_analysts_code
 from .._fingerprint._digest import Digest, as_input, digest_of
-from .._fingerprint._orders import Orders
+from .._fingerprint._orders import Orders, own_functions
 from .._reading._dimensions import joined_lessons, names_of
 from .._errors import BadInput, warn
 from ._grid import Grid, Neighbors, Windows, neighbors_named
@@ -490,6 +491,11 @@ class Job(StatisticsSteps, OutputSteps, AlgorithmSteps, SlidingSteps):
         rereadable, stamps = job_input.rereadable, job_input.stamps
         loose_values = self._loose_digest(inputs, named, digest, rereadable.paths())
         is_closed, orders = self._is_closed(inputs, digest), self._orders(digest)
+        has_own_code = any(map(is_analysts_code, digest.code))
+        if has_own_code and not _node.options() and _options.is_found_among_others(run_options):
+            lines, turns = call_site(self._left_out)
+            self._plan.call_site(repr((lines, turns)))
+            orders |= turns
         self._generators.find(reachable, self.grid.block_count)  # which draws from them
         if not loose_values and not self._is_rereadable and any(stamps):
             loose_values = (values,)  # without the files' versions, so that the engine can tell a restored one
@@ -503,14 +509,14 @@ class Job(StatisticsSteps, OutputSteps, AlgorithmSteps, SlidingSteps):
             self._last_check.declare(self._plan, self.grid, job_input)
             # The machines of one launch must agree on the orders. On one host, only a resume compares them.
             rest = (_identity.hash_of_code(), job_input.identity, self._identity, _node.options() and orders,
-                    any(map(is_analysts_code, digest.code)) and _circumstances.for_fingerprint(_node.options()))
+                    has_own_code and _circumstances.for_fingerprint(_node.options()))
             identity = repr((values, stamps, rest))
             loose = loose_values and _engine.LooseIdentity(repr((loose_values, rest)), rereadable)
             return self._launch(run_options, identity, loose, times, rereadable, is_closed, job_input, live, finish,
                                 orders)
 
     def _orders(self, digest: Digest) -> dict[str, str]:
-        orders = Orders(self._variables.callbacks, self._left_out)
+        orders = Orders([*self._variables.callbacks, *own_functions(digest.code)], self._left_out)
         if _node.shared_name() and _identity.start_of_client is None:
             orders.refuse_addresses()
         return orders.digests(digest_of) | ({} if _node.options() else _circumstances.variables_set(digest.words()))

@@ -1,0 +1,55 @@
+"""Jobs whose callbacks read an undeclared file have one fingerprint. A resume that skips one confuses none."""
+
+import textwrap
+from pathlib import Path
+
+import pytest
+from harness import blockwork
+from stopped_job import JOB, Stopped
+from test_resuming_series import fail_here, in_the_folder_of_the_jobs  # noqa: F401
+
+MODEL = """
+def model(member):
+    pathlib.Path("namelist").write_text(str(member))
+    job = bw.Job(blocks=1)
+    job.load(lambda: int(pathlib.Path("namelist").read_text()), rereadable=True)
+    job.each(lambda state: print(state, end="", file=open("computed", "a"), flush=True))
+    read = job.merge(int, max)
+    print(job.run().get(read), end="")
+    if member == LAST:
+        fail_once()
+
+first = 2 if os.path.exists("mended") else 1
+"""
+SCRIPTS = {
+    "for": "for count, member in enumerate(range(first, 4)):\n    model(member)",
+    "while": "while first < 4:\n    model(first)\n    first += 1",
+    "a comprehension": "[model(one['member']) for one in [dict(member=member) for member in range(first, 4)]]",
+    "no loop": "if first == 1:\n    model(1)\nmodel(2)\nmodel(3)",
+}
+
+
+def check_resume(script, last):
+    fail_here(MODEL.replace("LAST", str(last)) + script, "--dir", "job")
+    resumed = blockwork("resume job --unchanged")
+    assert (resumed.stdout, Path("computed").read_text()) == ("23", "123"), resumed.stderr
+
+
+@pytest.mark.parametrize("row, last", [*((row, 1) for row in SCRIPTS), ("for", 2), ("for", 3)])
+def test_each_job_gets_its_own_result_and_is_computed_once(row, last):
+    check_resume(SCRIPTS[row], last)
+
+
+@pytest.mark.known_issue("jobs-with-one-fingerprint-are-confused-if-one-is-skipped")
+def test_so_does_one_that_is_launched_from_no_loop_of_the_script():
+    check_resume("list(map(model, range(first, 4)))", 1)
+
+
+def test_a_commit_from_another_turn_of_a_loop_is_used_only_on_the_word(tmp_path):
+    head, body = JOB.format("value = lambda: 1").split("job = bw.Job", 1)
+    script = head + "for member in [setting]:\n" + textwrap.indent("job = bw.Job" + body, "    ")
+    job = Stopped(tmp_path / "own", "", {"job.py": "import sys\nsys.argv += ['--dir', 'job']\n"
+                                         + script.replace('dir="job", ', "")})
+    job.change({"setting.json": "2"})
+    assert "`member`" in (refusal := job.refusal("--unchanged")) and "--unchanged --any-order" in refusal
+    assert job.answer("--unchanged", "--any-order") == 11
