@@ -64,6 +64,16 @@ bool is_deadlocked(pid_t child) {
   return !counts.empty() && counts == count_sleeps(child);
 }
 
+bool is_runnable(pid_t process) {
+  for (const fs::path& thread : threads_in(fmt::format("/proc/{}", process))) {
+    std::ifstream status(thread / "status");
+    for (std::string line; std::getline(status, line);) {
+      if (line.starts_with("State:\tR")) return true;
+    }
+  }
+  return false;
+}
+
 bool has_other_threads() { return threads_in("/proc/self").size() > 1; }
 
 }  // namespace bw

@@ -17,6 +17,9 @@ constexpr int max_deadlocked_forks = 200;
 // Whether each of its threads waits for another, without a timeout. False if /proc does not tell.
 bool is_deadlocked(pid_t child);
 
+// Whether any of its threads has a processor, or waits only for one.
+bool is_runnable(pid_t process);
+
 // Whether this process has any thread but the caller, even one that is about to end.
 bool has_other_threads();
 

@@ -101,12 +101,18 @@ void Forked::start() {
 void Forked::end() const {
   if (child_ < 0) return;
   // The pid is still the child's as long as it can be waited for. A child that waits for storage
-  // may not die before that answers, and is then left behind.
-  for (auto pause = std::chrono::microseconds(20);
-       pause < std::chrono::milliseconds(80) && waitpid(child_, nullptr, WNOHANG) == 0;
-       pause += pause / 16) {
+  // may not die before that answers, and is then left behind. One that waits for a processor is
+  // sure to die, so that time does not count.
+  using std::chrono::microseconds;
+  constexpr microseconds usual_pause(200);  // Most children are dead by then.
+  constexpr microseconds max_pause(20'000);
+  microseconds blocked_for{};
+  for (microseconds pause(20);
+       blocked_for < std::chrono::milliseconds(1300) && waitpid(child_, nullptr, WNOHANG) == 0;
+       pause = std::min(pause + pause / 16, max_pause)) {
     kill(child_, SIGKILL);
     std::this_thread::sleep_for(pause);
+    if (pause > usual_pause && !is_runnable(child_)) blocked_for += pause;
   }
 }
 
