@@ -12,19 +12,19 @@
 namespace bw {
 namespace {
 
+constexpr std::uint64_t copies_of_block = 3;  // while it is read back and saved
+
 // Spilling cannot help with the processes themselves, nor with the block that each worker is
-// running, of which there are up to three copies while it is read back and saved. Returns what
-// those leave of the `limit`.
-std::uint64_t spare_bytes(std::uint64_t limit, const detail::Plan& plan, const JobFile& file) {
+// running. Returns what the processes leave of the `limit`, unless that is too little for those.
+std::uint64_t room_for_blocks(std::uint64_t limit, const detail::Plan& plan, const JobFile& file) {
   constexpr std::uint64_t bytes_per_process = 3 << 20;
-  constexpr std::uint64_t replicas_of_block = 3;
   const std::uint64_t machines = file.machines;
   const std::uint64_t program = resident_size("/proc/self").bytes() / (file.node ? 1 : machines);
   const std::uint64_t base = program + bytes_per_process * (file.processes + 1);
   const std::uint64_t busy_workers = std::min<std::uint64_t>(
       file.processes, (plan.decomposition.block_count() + machines - 1) / machines);
-  const std::uint64_t blocks = busy_workers * replicas_of_block * plan.block_memory_bytes;
-  if (base + blocks <= limit) return limit - base - blocks;
+  const std::uint64_t blocks = busy_workers * copies_of_block * plan.block_memory_bytes;
+  if (base + blocks <= limit) return limit - base;
   // The program's own size varies a little from run to run, so there is a margin: the figure in the
   // message must be enough for the next run.
   const std::uint64_t needed = base + blocks + program / 16;
@@ -44,17 +44,23 @@ void lower(std::uint64_t& limit, std::uint64_t share, std::uint64_t least = 0) {
 void fit_in_memory(Settings& settings, const detail::Plan& plan, const RunOptions& options,
                    const JobFile& file) {
   const std::uint64_t memory = own_resources(options, file.node).memory_bytes;
-  const std::uint64_t spare = spare_bytes(memory, plan, file);
+  const std::uint64_t room = room_for_blocks(memory, plan, file);
   lower(settings.restore_window_bytes, memory / file.processes / 32, 2 << 20);
   lower(settings.max_unwritten_bytes, memory / file.processes / 32, 2 << 20);
   lower(settings.output_window_bytes, memory / 32, 2 << 20);
   lower(settings.lasting_object_bytes, memory / 128, 1 << 20);
   if (!plan.slide) return;
   // A task's input and its results are copied on their way between the node and a worker.
-  const std::uint64_t in_transit = std::min(spare, file.processes * plan.block_memory_bytes);
+  const std::uint64_t per_worker = (copies_of_block + 1) * plan.block_memory_bytes;
+  // Each worker may have a window of its own, however few blocks a window has.
+  std::uint64_t busy_workers = file.processes;
+  if (busy_workers * per_worker > room)
+    settings.max_busy_workers = busy_workers = std::max<std::uint64_t>(room / per_worker, 1);
+  const std::uint64_t spare = room - std::min(room, busy_workers * per_worker);
   // Together these two fit in the fifth of the memory that the census leaves unplanned.
-  const std::uint64_t for_waiting = std::clamp((spare - in_transit) / 3, memory / 32, memory / 8);
-  lower(settings.max_waiting_bytes, for_waiting / count_lanes(plan, file.processes));
+  const std::uint64_t for_waiting = std::clamp(spare / 3, memory / 32, memory / 8);
+  const std::int64_t lanes = count_lanes(plan, static_cast<std::int64_t>(busy_workers));
+  lower(settings.max_waiting_bytes, for_waiting / lanes);
   lower(settings.log_budget_bytes, for_waiting / 2);
 }
 

@@ -14,6 +14,15 @@ constexpr float min_windows_in_average = 3;
 
 bool is_compute(const Task& task) { return std::holds_alternative<task::Compute>(task.what); }
 
+// A task's results come as slices of one message, but each is dropped in its own time. One that is
+// kept must not keep the others' memory, which nothing would count.
+Bytes apart_from_others(const Bytes& result, const TaskDone& done) {
+  std::uint64_t all_bytes = 0;
+  for (const Blob& blob : done.results) all_bytes += blob.bytes.size();
+  const bool is_nearly_all = result.size() >= all_bytes - all_bytes / 8;
+  return is_nearly_all || result.empty() ? result : Bytes::copy_of(result.text());
+}
+
 }  // namespace
 
 void TaskRunner::on_new_workers(const WorkerGroup& group) {
@@ -70,8 +79,11 @@ TaskRunner::Handle TaskRunner::run(ShortTask task, Done done) {
 }
 
 std::optional<std::uint16_t> TaskRunner::idle_slot() const {
-  const auto idle = std::ranges::find_if(slots_, &Slot::is_idle);
-  return idle != slots_.end() ? std::optional<std::uint16_t>(idle - slots_.begin()) : std::nullopt;
+  const std::size_t usable = std::min(slots_.size(), context_.settings.max_busy_workers);
+  for (std::size_t slot = 0; slot < usable; ++slot) {
+    if (slots_[slot].is_idle()) return slot;
+  }
+  return std::nullopt;
 }
 
 // If all cores are busy, the workers that compute take turns. An idle one would get only half of a
@@ -149,8 +161,10 @@ void TaskRunner::on_done(std::uint16_t slot, const TaskDone& done) {
   if (found == running_.end() || std::erase(found->second.slots, slot) == 0) return;
   (is_compute(found->second.task) ? slots_[slot].computes : slots_[slot].runs).reset();
   // A checksum is its own inverse, so this recovers the digest that the worker has computed.
-  for (const Blob& blob : done.results)
-    found->second.made.results.push_back({blob.bytes, blob_checksum(blob.hash, blob.checksum)});
+  for (const Blob& blob : done.results) {
+    found->second.made.results.push_back(
+        {apart_from_others(blob.bytes, done), blob_checksum(blob.hash, blob.checksum)});
+  }
   if (!found->second.slots.empty()) return;
 
   Running running = std::move(running_.extract(found).mapped());

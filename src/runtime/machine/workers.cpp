@@ -72,6 +72,7 @@ WorkerGroup Workers::start(IncarnationId incarnation) {
   worker_group.cores = std::max(1L, std::lround(job_.workers / job_.workers_per_core));
   processes_.resize(job_.workers);
   const std::vector<int> shares = shares_of_forkers(job_.workers, worker_group.cores);
+  worker_group.cores = std::min<std::size_t>(worker_group.cores, job_.settings.max_busy_workers);
   // What the callbacks of earlier workers have started must be left for the launcher to adopt.
   if (!std::exchange(has_had_workers_, true) && !shares.empty())
     start_in_parallel(shares, memory, mesh);
