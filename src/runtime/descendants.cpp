@@ -106,16 +106,7 @@ std::vector<pid_t> ids_in(const fs::path& dir) {
 std::vector<pid_t> processes(Among among) {
   if (among == Among::all || access("/proc/thread-self/children", R_OK) != 0)
     return ids_in("/proc");
-  std::vector<pid_t> found{getpid()};
-  for (std::size_t i = 0; i < found.size(); ++i) {
-    const std::string threads = fmt::format("/proc/{}/task", found[i]);
-    for (const pid_t thread : ids_in(threads)) {
-      std::istringstream children(
-          read_file(fmt::format("{}/{}/children", threads, thread)).value_or(""));
-      for (pid_t child = 0; children >> child;) found.push_back(child);
-    }
-  }
-  return {found.begin() + 1, found.end()};
+  return descendants();
 }
 
 // Kills the launch's workers and all that descends from them. Returns those that were alive.
@@ -155,6 +146,19 @@ bool kill_or_reap_marked_children() {
 }
 
 }  // namespace
+
+std::vector<pid_t> descendants() {
+  std::vector<pid_t> found{getpid()};
+  for (std::size_t i = 0; i < found.size(); ++i) {
+    const std::string threads = fmt::format("/proc/{}/task", found[i]);
+    for (const pid_t thread : ids_in(threads)) {
+      std::istringstream children(
+          read_file(fmt::format("{}/{}/children", threads, thread)).value_or(""));
+      for (pid_t child = 0; children >> child;) found.push_back(child);
+    }
+  }
+  return {found.begin() + 1, found.end()};
+}
 
 Subreaper::Subreaper() {
   const std::lock_guard lock(subreapers_mutex);

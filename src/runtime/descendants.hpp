@@ -27,6 +27,9 @@ class Subreaper {
 // subreaper need not, since nothing that it has started can cease to descend from it.
 enum class Among : std::uint8_t { all, descendants };
 
+// Those of this process. Some kernels do not list them, and it is then empty.
+std::vector<pid_t> descendants();
+
 // Sends SIGKILL to this subreaper's descendants with that mark, and does not wait for their deaths.
 void kill_marked(std::uint64_t tag);
 

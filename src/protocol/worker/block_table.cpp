@@ -73,13 +73,23 @@ Bytes BlockTable::encode(const LocalBlock& block,
   BW_REQUIRE(block.phase == Phase::ready);
   const SpilledBytes* spilled = block.data.state.if_spilled();
   if (spilled != nullptr && block.data.partial_values.empty()) return spilled->read();
-  return encode_block(plan_, block.data.partial_values, block.data.state.get(), allocate);
+  std::vector<Bytes> values = block.data.partial_values;
+  if (block.spilled_values) {
+    for (Bytes& value : values) value = block.spilled_values->copy_of(value);
+  }
+  return encode_block(plan_, values, block.data.state.get(), allocate);
 }
 
 std::size_t BlockTable::encoded_size(const LocalBlock& block) const {
   const SpilledBytes* spilled = block.data.state.if_spilled();
-  if (spilled != nullptr) return spilled->size() + serialized_size(block.data.partial_values);
-  return write_block(plan_, block.data.partial_values, block.data.state.get(), nullptr);
+  const std::vector<Bytes>& values = block.data.partial_values;
+  std::size_t bytes = spilled != nullptr
+                          ? spilled->size() + serialized_size(values)
+                          : write_block(plan_, values, block.data.state.get(), nullptr);
+  if (block.spilled_values) {
+    for (const Bytes& value : values) bytes += block.spilled_values->size_of(value) - value.size();
+  }
+  return bytes;
 }
 
 }  // namespace bw

@@ -2,6 +2,7 @@
 
 #include "protocol/plan/block_state.hpp"
 #include "protocol/worker/mailbox.hpp"
+#include "protocol/worker/spilled_values.hpp"
 #include "protocol/worker/steady_cost.hpp"
 
 namespace bw {
@@ -36,7 +37,8 @@ struct alignas(64) LocalBlock {
   std::vector<Bytes> spent;     // belongs to Exchanger: buffers that it keeps through a merge
   bool is_catching_up = false;  // it was restored on a worker whose other blocks were under way
   Bytes saved;                  // its state from the last commit, until that is decoded
-  std::unique_ptr<SpilledBytes> spilled_saved;  // takes the place of `saved` when memory is short
+  std::unique_ptr<SpilledBytes> spilled_saved;    // takes the place of `saved` when memory is short
+  std::unique_ptr<SpilledValues> spilled_values;  // null until it has had any
 
   bool loaded() const { return phase > Phase::unloaded; }
   bool has_its_envelopes() const { return mailbox.count(round) >= expected; }

@@ -47,6 +47,19 @@ class Mailbox {
   std::vector<Envelope>& current() { return current_; }
   const std::vector<Envelope>& current() const { return current_; }
 
+  // Calls `visit(Bytes&)` with the body of each envelope, and with some empty ones: those of the
+  // block's own round, which is `now`; or those of all rounds.
+  void for_each_current_body(Round now, const auto& visit) {
+    for (Place& place : places(now, width_)) visit(place.body);
+    for (Envelope& envelope : current_) visit(envelope.body);
+  }
+  void for_each_body(const auto& visit) {
+    for (Place& place : std::span(places_.get(), std::size_t{2} * width_)) visit(place.body);
+    for (std::vector<Envelope>* list : {&current_, &next_, &later_}) {
+      for (Envelope& envelope : *list) visit(envelope.body);
+    }
+  }
+
   // Drops the current envelopes, because the block has gone on to round `now`.
   void turn_to(Round now) {
     current_.clear();

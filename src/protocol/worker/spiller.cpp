@@ -12,16 +12,31 @@ constexpr int rest_per_futile_try = 30;
 // The wait ends early if this much more must be freed, since blocks may have been loaded meanwhile.
 constexpr std::uint64_t growth_that_ends_rest = 256 << 10;
 
+bool has_state_in_memory(const LocalBlock& block) {
+  return block.data.state.if_in_memory() != nullptr || !block.saved.empty();
+}
+
+// Visits the messages and the partial values that are in memory, and are worth spilling.
+void for_each_waiting_value(LocalBlock& block, std::uint64_t min_bytes, const auto& visit) {
+  const auto if_large = [&](Bytes& value) {
+    if (value.size() >= min_bytes && value.size() > SpilledValues::stub_bytes) visit(value);
+  };
+  block.mailbox.for_each_body(if_large);
+  // Such a block waits for its merge's schedule, and the MergeSampler reads its value meanwhile.
+  if (block.phase != Phase::prepared) std::ranges::for_each(block.data.partial_values, if_large);
+}
+
 // Blocks take turns, so the one that ran last is the one that is needed last. The best victims are
 // at the back of the list: finished blocks, then those that wait for others, then those that are
 // furthest ahead.
-std::vector<LocalBlock*> choose_victims(std::span<LocalBlock> blocks) {
+std::vector<LocalBlock*> choose_victims(std::span<LocalBlock> blocks, std::uint64_t min_bytes) {
   std::vector<LocalBlock*> victims;
   // A worker's only block would be read back at once, which takes twice the memory of keeping it.
   if (blocks.size() < 2) return victims;
   for (LocalBlock& block : blocks) {
-    if (block.data.state.if_in_memory() != nullptr || !block.saved.empty())
-      victims.push_back(&block);
+    bool has_data = has_state_in_memory(block);
+    if (!has_data) for_each_waiting_value(block, min_bytes, [&](Bytes&) { has_data = true; });
+    if (has_data) victims.push_back(&block);
   }
   std::ranges::sort(victims, {}, [](const LocalBlock* block) {
     return std::tuple(block->phase == Phase::finished, !block->queued, block->round, block->rank);
@@ -45,7 +60,7 @@ void Spiller::make_room(std::span<LocalBlock> blocks, const Guard& guard) {
   const Time start = host_.now();
   // Until something has been spilled, it may be enough to give back what is free already.
   if (largest_state_bytes_ == 0) spill_host_->return_free_memory();
-  std::vector<LocalBlock*> victims = choose_victims(blocks);
+  std::vector<LocalBlock*> victims = choose_victims(blocks, min_bytes_);
   std::uint64_t spilled_bytes = 0;
   try {
     while (const std::uint64_t wanted = spill_host_->bytes_to_free(largest_state_bytes_)) {
@@ -85,29 +100,47 @@ std::uint64_t Spiller::spill_some(std::vector<LocalBlock*>& victims, std::uint64
 // Returns how many bytes it wrote. The write is inside the guard too, so that a disk that hangs is
 // detected in the same way as a callback that hangs.
 std::uint64_t Spiller::spill(LocalBlock& block, const Guard& guard) {
-  std::uint64_t written_bytes = 0;
+  const std::uint64_t before = written_bytes_;
   std::optional<std::string> error;
   guard(block, [&] {
-    BlockState& state = block.data.state;
-    const Bytes bytes = block.loaded() ? encode_block(plan_, {}, state.get()) : block.saved;
-    if (bytes.size() < min_bytes_) return;
     try {
-      if (block.loaded()) {
-        state.spill(plan_, *spill_host_, bytes);
-      } else {
-        block.spilled_saved = std::make_unique<SpilledBytes>(*spill_host_, bytes);
-        block.saved = {};
-      }
-      written_bytes = bytes.size();
+      if (has_state_in_memory(block)) spill_state(block);
+      spill_values(block);
     } catch (const SpillFailed& failure) {
-      error = failure.what();  // This is not the block's fault, and its state is intact.
+      error = failure.what();  // This is not the block's fault, and its data is intact.
     }
   });
   if (error) throw SpillFailed(*error);
-  if (largest_state_bytes_ == 0 && written_bytes > 0)
+  return written_bytes_ - before;
+}
+
+void Spiller::spill_state(LocalBlock& block) {
+  BlockState& state = block.data.state;
+  const Bytes bytes = block.loaded() ? encode_block(plan_, {}, state.get()) : block.saved;
+  if (bytes.size() < min_bytes_) return;
+  if (block.loaded()) {
+    state.spill(plan_, *spill_host_, bytes);
+  } else {
+    block.spilled_saved = std::make_unique<SpilledBytes>(*spill_host_, bytes);
+    block.saved = {};
+  }
+  count_written(bytes.size());
+}
+
+void Spiller::spill_values(LocalBlock& block) {
+  for_each_waiting_value(block, min_bytes_, [&](Bytes& value) {
+    if (!block.spilled_values) block.spilled_values = std::make_unique<SpilledValues>();
+    const std::uint64_t bytes = value.size();
+    block.spilled_values->spill(value, *spill_host_);
+    count_written(bytes);
+  });
+}
+
+void Spiller::count_written(std::uint64_t bytes) {
+  if (largest_state_bytes_ == 0 && bytes > 0)
     host_.note(Event::spill, "memory is short, so blocks' states are spilled to the disk");
-  largest_state_bytes_ = std::max(largest_state_bytes_, written_bytes);
-  return written_bytes;
+  largest_state_bytes_ = std::max(largest_state_bytes_, bytes);
+  written_bytes_ += bytes;
 }
 
 std::optional<Time> Spiller::blocked_until() const {

@@ -1,8 +1,9 @@
 #pragma once
 
-// Keeps a worker within its machine's memory, by moving the states of the blocks that will run
-// last to the local disk. They come back when a callback needs them: see BlockState. The host says
-// when memory is short, and by how much. See journal/memory.md.
+// Keeps a worker within its machine's memory, by moving the states, the messages and the partial
+// values of the blocks that will run last to the local disk. They come back when a callback needs
+// them: see BlockState and SpilledValues. The host says when memory is short, and by how much. See
+// journal/memory.md.
 
 #include "protocol/settings.hpp"
 #include "protocol/worker/local_block.hpp"
@@ -22,6 +23,10 @@ class Spiller {
   bool is_short_of_memory();
   // Spills until memory is no longer short, nothing is left to spill, or the disk fails.
   void make_room(std::span<LocalBlock> blocks, const Guard& guard);
+
+  bool must_wait_for_peers() const {
+    return spill_host_ != nullptr && spill_host_->must_wait_for_peers();
+  }
 
   // While the disk is full or failing, no block may run. This returns when to try it again.
   std::optional<Time> blocked_until() const;
@@ -43,12 +48,16 @@ class Spiller {
   std::uint64_t spill_some(std::vector<LocalBlock*>& victims, std::uint64_t wanted_bytes,
                            const Guard& guard);
   std::uint64_t spill(LocalBlock& block, const Guard& guard);
+  void spill_state(LocalBlock& block);
+  void spill_values(LocalBlock& block);
+  void count_written(std::uint64_t bytes);
 
   const detail::Plan& plan_;
   std::uint64_t min_bytes_;
   Host& host_;
   SpillHost* spill_host_;
-  std::uint64_t largest_state_bytes_ = 0;  // of those that were spilled
+  std::uint64_t largest_state_bytes_ = 0;  // or value, of those that were spilled
+  std::uint64_t written_bytes_ = 0;
   Rest rest_;
   std::optional<Blockage> blockage_;
 };

@@ -8,6 +8,7 @@
 #include "base/arithmetic.hpp"
 #include "base/threads.hpp"
 #include "protocol/timeouts.hpp"
+#include "runtime/descendants.hpp"
 
 namespace bw {
 namespace {
@@ -51,6 +52,12 @@ void MachineMemory::forget_workers() const {
 
 ProcessGauge::ProcessGauge(pid_t pid) : dir_("/proc/" + std::to_string(pid)) {}
 
+ProcessGauge ProcessGauge::of_this_worker() {
+  ProcessGauge gauge(getpid());
+  gauge.counts_descendants_ = true;
+  return gauge;
+}
+
 ProcessGauge::Reading ProcessGauge::read(const MachineMemory& machine) {
   const ResidentSize size = resident_size(dir_);
   const std::uint64_t processes = machine.workers() + 2;
@@ -66,6 +73,8 @@ ProcessGauge::Reading ProcessGauge::read(const MachineMemory& machine) {
   if (const Clock::time_point now = Clock::now(); now - walked_at_ > walk_time_ * rest) {
     const auto processor_time = thread_processor_time();
     proportional_bytes_ = proportional_size(dir_).value_or(size.bytes());
+    for (const pid_t child : counts_descendants_ ? descendants() : std::vector<pid_t>())
+      proportional_bytes_ += proportional_size("/proc/" + std::to_string(child)).value_or(0);
     walk_time_ = std::max<Clock::duration>(thread_processor_time() - processor_time, 100us);
     walked_at_ = now;
     at_walk_ = size;
@@ -82,7 +91,10 @@ ProcessGauge::Reading ProcessGauge::read(const MachineMemory& machine) {
 }
 
 WorkerGauge::WorkerGauge(const MachineMemory& machine, std::size_t slot, std::uint64_t turn_bytes)
-    : machine_(machine), slot_(slot), process_(getpid()), turn_bytes_(turn_bytes) {}
+    : machine_(machine),
+      slot_(slot),
+      process_(ProcessGauge::of_this_worker()),
+      turn_bytes_(turn_bytes) {}
 
 std::uint64_t WorkerGauge::bytes_to_free(std::uint64_t largest_state_bytes) {
   const Clock::time_point now = Clock::now();
@@ -116,9 +128,9 @@ std::uint64_t WorkerGauge::bytes_to_free(std::uint64_t largest_state_bytes) {
   return bytes_to_free_;
 }
 
-bool WorkerGauge::has_room_for_log(std::uint64_t bytes) const {
-  constexpr std::uint64_t small_logs_in_share = 16;
-  return bytes_to_free_ == 0 || bytes <= share_bytes() / small_logs_in_share;
+bool WorkerGauge::has_room_for(std::uint64_t bytes) const {
+  constexpr std::uint64_t small_buffers_in_share = 16;
+  return !is_short() || bytes <= share_bytes() / small_buffers_in_share;
 }
 
 }  // namespace bw

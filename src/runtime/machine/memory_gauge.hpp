@@ -52,12 +52,15 @@ class ProcessGauge {
   };
 
   explicit ProcessGauge(pid_t pid);
+  // For the calling worker, with all that it has started, such as a reader of remote input.
+  static ProcessGauge of_this_worker();
 
   // The reading is zero once the process has exited.
   Reading read(const MachineMemory& machine);
 
  private:
   fs::path dir_;
+  bool counts_descendants_ = false;
   ResidentSize at_walk_;
   std::uint64_t proportional_bytes_ = 0;
   Clock::time_point walked_at_{};
@@ -74,8 +77,10 @@ class WorkerGauge {
   std::uint64_t bytes_to_free(std::uint64_t largest_state_bytes);
   void measure_again() { next_reading_ = {}; }
 
-  // When memory is short, a large replay log is dropped, since that costs less than spilling.
-  bool has_room_for_log(std::uint64_t bytes) const;
+  bool is_short() const { return bytes_to_free_ > 0; }
+  // For the replay log, and for messages that are not sent yet. When memory is short, each may be
+  // only small. To drop the log costs less than spilling.
+  bool has_room_for(std::uint64_t bytes) const;
 
  private:
   std::uint64_t share_bytes() const { return machine_.limit_bytes() / machine_.workers(); }
