@@ -29,6 +29,9 @@ namespace {
 using namespace std::chrono_literals;
 namespace fs = bw::fs;
 
+// By default, Slurm gives a node up after so long a silence.
+constexpr auto max_stall = 5min;
+
 struct Request {
   std::string dir;
   std::string store;   // empty to keep the stores in `dir`
@@ -58,10 +61,17 @@ std::vector<Step> steps_for(const Request& request) {
   return steps;
 }
 
+// The program has failed, perhaps only because a machine that had stalled kept a file locked.
+struct FailedInStall : std::exception {};
+
 class Allocation {
  public:
-  Allocation(const Request& request, const Words& command)
-      : request_(request), steps_(steps_for(request)), dir_(request.dir), sequence_(dir_.path()) {
+  Allocation(const Request& request, const Words& command, bool follows_stall)
+      : request_(request),
+        steps_(steps_for(request)),
+        dir_(request.dir),
+        sequence_(dir_.path()),
+        resumed_(follows_stall) {
     dir_.lock(request.share_with);
     if (!request.ledger.empty()) bw::check_ledger({.endpoints = {request.ledger}});
     const bool is_new = !dir_.holds_job();
@@ -74,14 +84,15 @@ class Allocation {
     bw::storage::hold_trusted(dir_.ledger());
     check_request(job);
     first_ledger_ = job.ledger;
-    if (!is_new) take_over(job, command);
+    if (!is_new && !follows_stall) take_over(job, command);
     sequence_.make_folder(1);
     const LastCall last = LastCall::in(dir_);
     repeats_success_ = last.has_succeeded && handover_.resume_dir.empty() &&
                        SlurmRun::current().is_requeue_of(last.run);
     // Slurm repeats --unchanged, but the user's word does not cover what has changed since.
     is_requeued_ = SlurmRun::current().is_requeue_of(last.run);
-    if (is_requeued_) unsetenv(bw::unchanged_variable);
+    is_unattended_ = is_requeued_ || follows_stall;
+    if (is_unattended_) unsetenv(bw::unchanged_variable);
     LastCall{SlurmRun::current(), repeats_success_}.write(dir_);
     sequence_.forget_leaders();
   }
@@ -107,12 +118,14 @@ class Allocation {
         for (Step& step : steps_) step.exited_early = step.exit_status.has_value();
       }
       const bw::Status status = bw::status_of(ledger);
-      if (const Step* last = step_that_ends_it(ledger)) {
-        if (is_requeued_ && is_refused_by_gate(*last)) {
-          bw::say(fmt::format(
-              "Slurm has requeued a job that runs your own code, so it starts again in a new "
-              "directory. To go on from its saved work instead: {} --unchanged",
-              bw::command_on("resume", dir_.path())));
+      if (const Step* last = step_that_ends_it(ledger);
+          last != nullptr && !awaits_stalled_leader(*last)) {
+        if (is_unattended_ && is_refused_by_gate(*last)) {
+          bw::say(
+              fmt::format("{} a job that runs your own code, so it starts again in a new "
+                          "directory. To go on from its saved work instead: {} --unchanged",
+                          is_requeued_ ? "Slurm has requeued" : "this is",
+                          bw::command_on("resume", dir_.path())));
           return std::nullopt;
         }
         // An earlier call of the batch script may also have written this one's input again.
@@ -411,6 +424,30 @@ class Allocation {
     return refused != nullptr && last->exit_status != 0 ? refused : last;
   }
 
+  // A leader that has stalled keeps its locks, as HDF5 has one on a file that it writes. Only that
+  // leader can tell whether it had any, so the failure of its successor is not final until it
+  // wakes. Throws FailedInStall if it had.
+  bool awaits_stalled_leader(const Step& last) {
+    if (last.exit_status == 0 || bw::StopSignals::count() > 0 || !sequence_.has_ended(job_))
+      return false;
+    const Words leaders = sequence_.all_leaders(job_);
+    const Step* stalled = nullptr;
+    for (const Step& step : steps_) {
+      if (&step == &last || std::ranges::count(leaders, step.machine) == 0) continue;
+      if (step.exit_status == bw::SequenceDir::status_of_stall_with_lock) throw FailedInStall();
+      if (!step.exit_status) stalled = &step;
+    }
+    if (stalled == nullptr) return false;
+    if (!failed_at_) {
+      failed_at_ = bw::Clock::now();
+      bw::say(fmt::format(
+          "the program has failed on {}; waiting for {}, which fell silent while it ran the same "
+          "code, and may have a file locked",
+          last.node.name, stalled->node.name));
+    }
+    return bw::Clock::now() < *failed_at_ + max_stall;
+  }
+
   // A step is never started again. So a job stays paused for good once all holders of its missing
   // blocks have left, and if one was refused, only that one can say what to do.
   const Step* refused_holder(const bw::Status& status) const {
@@ -552,6 +589,8 @@ class Allocation {
   const bw::LaunchId launch_ = bw::ticket_of_a_new_launch().launch;  // of all steps
   bool resumed_ = false;
   bool is_requeued_ = false;
+  bool is_unattended_ = false;  // nobody has asked for this launch
+  std::optional<bw::Clock::time_point> failed_at_;
   bool awaits_start_ = false;
   bool repeats_success_ = false;  // of a call with the same words, before Slurm requeued the job
   StepOutputs outputs_;
@@ -563,6 +602,22 @@ class Allocation {
   std::string shown_;
   bw::Clock::time_point shown_at_;
 };
+
+// See Allocation::run. A program may exit with a stalled leader's status of its own accord, so the
+// repeats are bounded.
+std::optional<int> run_steps(const Request& request, const Words& command, bool may_pass_over) {
+  constexpr int max_stalls = 3;
+  for (int stalls = 0; stalls <= max_stalls; ++stalls) {
+    try {
+      return Allocation(request, command, stalls > 0).run(may_pass_over);
+    } catch (const FailedInStall&) {
+      bw::say("the program has failed while a stalled machine had a file locked");
+    }
+  }
+  const std::string why = "continue with: " + bw::command_on("resume", request.dir);
+  if (request.json) bw::print_failure(why);
+  throw bw::JobFailed(why);
+}
 
 // A resume must find the stores again.
 void replace_store(Words& command, const std::string& store) {
@@ -607,8 +662,7 @@ int slurm(const Words& words) {
     if (is_default) request.dir = default_dir(command);
     // A numbered name may be that of another call of the first allocation.
     if (number == 2 || is_free_for(bw::JobDir(request.dir), command)) {
-      if (const std::optional<int> status = Allocation(request, command).run(is_default))
-        return *status;
+      if (const std::optional<int> status = run_steps(request, command, is_default)) return *status;
     }
     unsetenv(bw::handover_variable);  // What follows is no resume.
     if (!is_default)

@@ -149,6 +149,10 @@ std::string SequenceDir::leader(int job) const {
   return look_at(job, [](const JobLog& log, Registers&) { return log.last_leader(); });
 }
 
+std::vector<std::string> SequenceDir::all_leaders(int job) const {
+  return look_at(job, [](const JobLog& log, Registers&) { return log.all_leaders(); });
+}
+
 // An ending is known by its place in the history.
 bool SequenceDir::has_seen_ending(int job, const std::string& machine) const {
   return look_at(job, [&](const JobLog& log, Registers& registers) {

@@ -68,12 +68,17 @@ class SequenceDir {
   void note_serial(int job, Hash identity,
                    int serial) const;  // unless it has one. Throws JobFailed
 
+  // The exit status by which a leader under Slurm says that it was replaced while it held the lock
+  // of a file. Its successor may have failed for that reason alone.
+  static constexpr int status_of_stall_with_lock = 75;
+
   // These read the session afresh. If it cannot be read, they find it open, and without a leader.
   fs::path session() const { return folder_of_start(start_) / "session"; }
   session::Sequel sequel(int job) const;
   bool has_continued(int job) const { return sequel(job) == session::Sequel::continued; }
   bool has_ended(int job) const { return is_ending(sequel(job)); }
-  std::string leader(int job) const;  // empty if there is none yet
+  std::string leader(int job) const;                    // empty if there is none yet
+  std::vector<std::string> all_leaders(int job) const;  // see JobLog
 
   // These are for processes that do not lead. They throw JobFailed.
   void end(int job) const;               // unless it has a sequel

@@ -24,6 +24,9 @@ using session::Sequel;
 std::atomic<const LeaderGuard*> present_guard = nullptr;
 std::atomic<int> handlers_running = 0;
 
+constexpr std::string_view leaves_with_a_lock =
+    "blockwork: this machine stalled with a file locked, so it leaves\n";
+
 int guard_signal() { return SIGRTMAX - 2; }
 
 [[noreturn]] void end(int status, std::string_view line) {
@@ -34,14 +37,16 @@ int guard_signal() { return SIGRTMAX - 2; }
 }  // namespace
 
 LeaderGuard::LeaderGuard(const SequenceDir& dir, int job, std::size_t claim,
-                         std::unique_ptr<Relaunch> relaunch, const std::optional<PoolPlace>& pool)
+                         std::unique_ptr<Relaunch> relaunch, int status_if_locking,
+                         const std::optional<PoolPlace>& pool)
     : folder_(open(through_held(dir.session()).c_str(), O_PATH | O_DIRECTORY | O_CLOEXEC)),
       steps_(session::JobLog::prefix_of_steps(job)),
       claim_(claim),
       next_start_(dir.mark_of_next_start().parent_path().filename()),
       process_(getpid()),
       own_lock_("WRITE " + std::to_string(process_) + " "),
-      relaunch_(std::move(relaunch)) {
+      relaunch_(std::move(relaunch)),
+      status_if_locking_(status_if_locking) {
   if (pool) {
     pools_folder_ = Fd(
         open(through_held(PoolDir(pool->dir).session()).c_str(), O_PATH | O_DIRECTORY | O_CLOEXEC));
@@ -171,7 +176,8 @@ bool LeaderGuard::holds_a_lock() const {
 void LeaderGuard::follow_ending(bool has_failed) const {
   static std::atomic<bool> is_taken = false;  // by one of the two threads that are guarded
   while (is_taken.exchange(true)) pause();
-  if (has_failed && relaunch_ && holds_a_lock()) {
+  const bool may_be_to_blame = has_failed && holds_a_lock();
+  if (may_be_to_blame && relaunch_) {
     constexpr std::string_view line =
         "blockwork: this machine stalled with a file locked, and the program has failed on "
         "another; resuming it here\n";
@@ -179,6 +185,7 @@ void LeaderGuard::follow_ending(bool has_failed) const {
     std::signal(guard_signal(), SIG_IGN);  // which drops one that is pending
     relaunch_->now();
   }
+  if (may_be_to_blame) end(status_if_locking_, leaves_with_a_lock);
   end(has_failed ? 1 : 0,
       "blockwork: this machine stalled, and the program has ended on another\n");
 }
@@ -197,9 +204,8 @@ void LeaderGuard::wait_for_successors() const {
     if (is_ending(found)) follow_ending(found == Sequel::failed);
     if (const std::int64_t now = last_sign_of_life(); std::exchange(sign, now) != now) {
       if (!has_successor()) return;  // this machine has taken the role back
-      if (++signs == signs_of_a_live_one && holds_a_lock()) {
-        end(1, "blockwork: this machine stalled with a file locked, so it leaves\n");
-      }
+      if (++signs == signs_of_a_live_one && holds_a_lock())
+        end(status_if_locking_, leaves_with_a_lock);
       polls = 0;
     }
     if (poll(nullptr, 0, LeaseRenewal::interval / 1ms) < 0 && errno == EINTR) {

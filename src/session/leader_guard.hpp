@@ -8,7 +8,8 @@
 // it returns if the program reaches another job or this machine leads again, and it ends the
 // process if the program has ended. It also does so rather than wait with a file locked, since the
 // successor runs the same code and may need that lock. If the successor has failed meanwhile, the
-// lock may be why. The program cannot go on from where it was, so it is then started again.
+// lock may be why. The program cannot go on from where it was, so it is then started again: by this
+// process, or by Slurm's command.
 // The handler also ends the process if --from-start has begun a later start of the program, or
 // if its pool has gone on without it.
 
@@ -23,9 +24,11 @@ namespace bw {
 // A process has one at a time.
 class LeaderGuard {
  public:
-  // `claim` is the number of this leader's step after that job. `relaunch` may be null.
+  // `claim` is the number of this leader's step after that job. `relaunch` may be null. The process
+  // exits with `status_if_locking` if its lock may have been in a successor's way.
   LeaderGuard(const SequenceDir& dir, int job, std::size_t claim,
-              std::unique_ptr<Relaunch> relaunch, const std::optional<PoolPlace>& pool);
+              std::unique_ptr<Relaunch> relaunch, int status_if_locking,
+              const std::optional<PoolPlace>& pool);
   LeaderGuard(const LeaderGuard&) = delete;
   ~LeaderGuard();
 
@@ -55,6 +58,7 @@ class LeaderGuard {
   pid_t process_;
   std::string own_lock_;  // how /proc/locks shows an exclusive lock of this process
   std::unique_ptr<Relaunch> relaunch_;
+  int status_if_locking_;
   Fd pools_folder_;  // likewise of registers
   std::string pools_verdict_;
   Duration delay_ = Timeouts::role_stall_timeout / 2;  // before which nobody else can have gone on

@@ -39,12 +39,13 @@ bool Leadership::try_take_over() {
 // successor as any machine does, and must claim the role again before it goes on: that successor
 // may only have stalled too.
 void Leadership::keep_leading() {
-  // Slurm's command and a pool end all machines once the program has failed on one.
+  // A pool ends all machines once the program has failed on one. Slurm's command starts all again.
   const bool may_relaunch = !node_.options().is_slurms && !node_.first.pool;
   const RoleLease& lease = lead_.log().lease();
   guard_ = std::make_unique<LeaderGuard>(
       node_.dir, job_, lease.entries().size(),
-      may_relaunch ? Relaunch::if_possible(node_.first) : nullptr, node_.first.pool);
+      may_relaunch ? Relaunch::if_possible(node_.first) : nullptr,
+      node_.options().is_slurms ? SequenceDir::status_of_stall_with_lock : 1, node_.first.pool);
   keeper_ = at_each_renewal([this, &lease, renewal = lease.renewal().while_alive()]() mutable {
     if (guard_->put_off()) return renewal.tick(*registers_, lease_clock(), 0);
     if (!may_take_over(/*has_run=*/true) || !lead_.try_take_over(clock_.now())) return;

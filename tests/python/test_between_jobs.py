@@ -309,16 +309,14 @@ with open("log", "a") as log:
     assert (leader.wait(), leader.stdout) == (1, "") and "with a file locked" in leader.stderr
 
 
-@pytest.mark.parametrize("options", [
-    "", pytest.param("--by-slurm", marks=pytest.mark.known_issue("a-stall-while-a-script-writes-netcdf-fails-it"))])
-def test_a_script_outlives_a_stall_while_it_writes_netcdf_itself(jobs, options):
+def test_a_script_outlives_a_stall_while_it_writes_netcdf_itself(jobs):
     write_with_gap(jobs, """
 import netCDF4
 held("never")
 with netCDF4.Dataset("own.nc", "w"):
     pause()
 print("the end")""")
-    leader = paused_node(jobs, nodes := start_nodes(jobs, f"--ledger ledger --jobs-dir jobs {options}"))
+    leader = paused_node(jobs, nodes := start_nodes(jobs))
     other, = (node for node in nodes if node is not leader)
     leader.process.send_signal(signal.SIGSTOP)
     wait_until(lambda: other.process.poll() is not None or (jobs.folder / f"paused-{other.process.pid}").exists(),

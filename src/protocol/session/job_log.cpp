@@ -72,11 +72,17 @@ std::size_t JobLog::leaders() const {
 }
 
 std::string JobLog::last_leader() const {
+  const std::vector<std::string> machines = all_leaders();
+  return machines.empty() ? "" : machines.front();
+}
+
+std::vector<std::string> JobLog::all_leaders() const {
+  std::vector<std::string> machines;
   for (auto entry = lease_.entries().rbegin(); entry != lease_.entries().rend(); ++entry) {
     if (entry->is_done && from_bytes<Step>(entry->note).sequel == Sequel::open) break;
-    if (!entry->machine.empty()) return entry->machine;
+    if (!entry->machine.empty()) machines.push_back(entry->machine);
   }
-  return "";
+  return machines;
 }
 
 JobLog::Answer JobLog::try_lead(Time now) {

@@ -61,7 +61,8 @@ class JobLog {
   const RoleLease& lease() const { return lease_; }
   std::size_t leaders() const;  // that have followed each other since it was last opened
   bool is_led_by_another() const { return leaders() > 0 && !lease_.is_held(); }
-  std::string last_leader() const;  // also after an ending; empty if it has had none
+  std::string last_leader() const;               // also after an ending; empty if it has had none
+  std::vector<std::string> all_leaders() const;  // that one, and then those that it followed
 
   // These succeed only if nothing has happened since the last refresh. If one is unanswered, it
   // may still take effect.
