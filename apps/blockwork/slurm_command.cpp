@@ -10,6 +10,7 @@
 #include <thread>
 
 #include "commands.hpp"
+#include "job/program_dir.hpp"
 #include "job/sequence_dir.hpp"
 #include "job/stop_signals.hpp"
 #include "launcher/delivery.hpp"
@@ -303,7 +304,7 @@ class Allocation {
       ledger = {.endpoints = {request_.ledger},
                 .key = fmt::format("blockwork/{:016x}", bw::random_number())};
     }
-    bw::JobFile job{{self_, command, fs::current_path()}};
+    bw::JobFile job{{self_, command, fs::current_path(), bw::hash_seed_at_start()}};
     job.machines = static_cast<int>(steps_.size());
     job.ledger = ledger;
     job.node.emplace();

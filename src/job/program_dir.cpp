@@ -179,7 +179,8 @@ class ProgramDir {
     if (const EarlierJobs::Job* given = earlier_.in(handover_.resume_dir)) {
       const JobPosition& earlier = given->file.position;
       const bool stands_here = !earlier.named_dir.empty() && earlier.serial == position.serial &&
-                               earlier.ordinal == position.ordinal;
+                               earlier.ordinal == position.ordinal &&
+                               earlier.call_site == position.call_site;
       if (earlier.named_dir == position.named_dir ||
           (stands_here && !can_resume(position.named_dir)))
         return given;

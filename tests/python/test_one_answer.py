@@ -102,6 +102,8 @@ SETTINGS = {
         "os.environ['SCRATCH'] = tempfile.mkdtemp(dir='.')\nvalue = lambda: os.getenv('SCRATCH', '.') and 1", {}, ""),
     "a check for missing names": (f"names = {NAMES}\ndef value():\n    missing = names - set(sorted(names))\n"
                                   "    if missing:\n        raise ValueError(missing)\n    return 1", {}, ""),
+    "the same with a walrus": (f"names = {NAMES}\ndef value():\n    if missing := names - set(sorted(names)):\n"
+                               "        raise ValueError(missing)\n    return 1", {}, ""),
     "a difference in a helper's variable": (
         f"names = {NAMES}\ndef weigh(among):\n    rest = among - {{'w'}}\n    return {WEIGHED.format('rest')}\n"
         "value = lambda: weigh(names)", {}, "pool resume"),
@@ -286,6 +288,7 @@ class Scheme:
 UPWIND, MEAN, FILL, LEVELS, STEPS, late = Scheme(1), "the mean", -999., [0, 10], {}, None
 def count_own(*given, own=(UPWIND, MEAN, FILL, LEVELS)): return sum(a is b for a, b in zip(given, own))
 def late_noise(): return late.normal()
+def own_noise(*, rng=np.random.default_rng(5)): return rng.normal()
 """
 SERIES = {
     "an answer of the script's own class": """
@@ -333,6 +336,7 @@ SERIES = {
         for _ in range(2):
             print(gathered(model.late_noise), gathered(lambda: bits.random_raw() % 9 + model.noise()))
     """,
+    "a generator that is a default": "from model import own_noise as one\nprint(gathered(one), gathered(one), one())",
     "a generator in a module": "import model\nprint(gathered(model.noise), gathered(model.noise), model.noise())",
     "shared generators under other names": """
         import random

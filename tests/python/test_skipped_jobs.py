@@ -9,13 +9,13 @@ from stopped_job import JOB, Stopped
 from test_resuming_series import fail_here, in_the_folder_of_the_jobs  # noqa: F401
 
 MODEL = """
-def model(member):
+def model(member, **options):
     pathlib.Path("namelist").write_text(str(member))
     job = bw.Job(blocks=1)
     job.load(lambda: int(pathlib.Path("namelist").read_text()), rereadable=True)
     job.each(lambda state: print(state, end="", file=open("computed", "a"), flush=True))
     read = job.merge(int, max)
-    print(job.run().get(read), end="")
+    print(job.run(**options).get(read), end="")
     if member == LAST:
         fail_once()
 
@@ -29,15 +29,19 @@ SCRIPTS = {
 }
 
 
-def check_resume(script, last):
-    fail_here(MODEL.replace("LAST", str(last)) + script, "--dir", "job")
-    resumed = blockwork("resume job --unchanged")
+def check_resume(script, last, options=("--dir", "job1")):
+    fail_here(MODEL.replace("LAST", str(last)) + script, *options)
+    resumed = blockwork("resume job1 --unchanged")
     assert (resumed.stdout, Path("computed").read_text()) == ("23", "123"), resumed.stderr
 
 
 @pytest.mark.parametrize("row, last", [*((row, 1) for row in SCRIPTS), ("for", 2), ("for", 3)])
 def test_each_job_gets_its_own_result_and_is_computed_once(row, last):
     check_resume(SCRIPTS[row], last)
+
+
+def test_so_it_is_if_the_code_names_a_directory_for_each():
+    check_resume("for member in range(first, 4):\n    model(member, dir=f'job{member}')", 1, options=())
 
 
 @pytest.mark.known_issue("jobs-with-one-fingerprint-are-confused-if-one-is-skipped")
@@ -53,3 +57,13 @@ def test_a_commit_from_another_turn_of_a_loop_is_used_only_on_the_word(tmp_path)
     job.change({"setting.json": "2"})
     assert "`member`" in (refusal := job.refusal("--unchanged")) and "--unchanged --any-order" in refusal
     assert job.answer("--unchanged", "--any-order") == 11
+
+
+def test_a_script_that_enters_a_new_folder_in_each_run_is_resumed():
+    fail_here("""
+        import tempfile
+        with contextlib.chdir(tempfile.mkdtemp(prefix="run", dir=".")):
+            print(float(bw.apply(lambda cells: 2 * cells, sst).sum()))
+        fail_once()
+    """, "--dir", Path("job").absolute())
+    assert blockwork("resume job --unchanged").stdout == "18.0\n"

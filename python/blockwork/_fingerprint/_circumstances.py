@@ -11,7 +11,6 @@ import sys
 import tempfile
 from pathlib import Path
 from types import ModuleType
-from typing import Any
 
 from . import _code
 
@@ -32,13 +31,11 @@ def is_temporary(path: Path) -> bool:
     return path.is_relative_to(tempfile.gettempdir()) or any(re.fullmatch(r"tmp\w{8}", part) for part in path.parts)
 
 
-def _folder(is_node: bool) -> str:
-    """The one that the script has entered. A machine may keep its copies of files anywhere."""
-    if is_temporary(folder := Path(_present_directory())):
-        return "."
-    if folder.is_relative_to(start_directory):
-        return str(folder.relative_to(start_directory))
-    return "." if is_node else str(folder)
+def entered_folder() -> str:
+    """The one that the script has entered, or else an empty text."""
+    if is_temporary(folder := Path(_present_directory())) or folder == Path(start_directory):
+        return ""
+    return str(folder.relative_to(start_directory) if folder.is_relative_to(start_directory) else folder)
 
 
 @functools.cache
@@ -46,15 +43,11 @@ def _environment_at_start() -> frozenset[str]:
     return frozenset(map(os.fsdecode, Path("/proc/self/environ").read_bytes().split(b"\0")))
 
 
-def _extensions() -> list[Path]:
-    """The analyst's compiled modules, wherever they lie. A digest knows their functions only by name."""
-    return [Path(file) for name, module in sorted(sys.modules.copy().items()) if type(module) is ModuleType
-            and str(file := vars(module).get("__file__", "")).endswith(".so") and _code.is_analysts(name)]
-
-
-def for_fingerprint(node: dict[str, Any] | None) -> Any:
-    """For a job that runs the analyst's code. Of separate machines, only Slurm's all start in one folder."""
-    return (node is None or node["is_slurms"]) and _folder(node is not None), _code.hash_of_files(_extensions())
+def hash_of_extensions() -> str:
+    """Of the analyst's compiled modules, wherever they lie. A digest knows their functions only by name."""
+    return _code.hash_of_files(
+        Path(file) for name, module in sorted(sys.modules.copy().items()) if type(module) is ModuleType
+        and str(file := vars(module).get("__file__", "")).endswith(".so") and _code.is_analysts(name))
 
 
 def variables_set(words: set[str]) -> dict[str, str]:

@@ -34,6 +34,7 @@ class _Use(enum.IntEnum):
 
 _BLIND_FUNCTIONS = {"all", "any", "bool", "isinstance", "len", "max", "min", "sorted"}
 _BLIND_METHODS = {"__contains__", "add", "discard", "isdisjoint", "issubset", "issuperset"}
+_TESTS = ("POP_JUMP", "TO_BOOL", "UNARY_NOT", "POP_TOP")
 _MAKERS = {"difference", "frozenset", "intersection", "set", "symmetric_difference", "union"}
 _HOLDERS = (dict, list, tuple, set, frozenset, collections.deque, functools.partial, property, staticmethod,
             classmethod, type, FunctionType, types.MethodType, types.MappingProxyType, types.SimpleNamespace)
@@ -112,13 +113,14 @@ class _Uses:
 
     def _at(self, steps: list[dis.Instruction], at: int, seen: _Use = _Use.WALKS) -> _Use:
         """Of the set that this instruction gives. `seen` is what it means if its order shows."""
-        if steps[at + 1].opname.startswith(("POP_JUMP", "TO_BOOL", "UNARY_NOT", "POP_TOP")):
+        if steps[at + 1].opname.startswith(_TESTS):
             return _Use.BLIND
         first, last = _span(steps[at])
         if any(step.opname == "RAISE_VARARGS" and _span(step)[0] <= first < last <= _span(step)[1] for step in steps):
             return _Use.BLIND  # It only goes into a message.
-        if steps[at + 1].opname == "STORE_FAST":
-            return (use := self.of(steps[at + 1].argval)) and max(use, seen)
+        is_tested = steps[at + 1].opname == "COPY" and any(one.opname.startswith(_TESTS) for one in steps[at + 3:][:1])
+        if (store := steps[at + 1 + is_tested]).opname == "STORE_FAST":  # as also in `if missing := a - b:`
+            return (use := self.of(store.argval)) and max(use, seen)
         if (outer := _taker_of(steps, at)) is None or steps[at + 1].opname.startswith(("STORE_", "GET_ITER")):
             return seen
         if (taker := steps[outer]).opname in ("CONTAINS_OP", "COMPARE_OP", "IS_OP"):

@@ -195,6 +195,7 @@ class Fingerprint:
         _sent_classes.update(self._classes)
         assert freezer.shared is not None
         self.generators = freezer.shared.generators()
+        self.generators.add_hidden(digest.values_met())
         self._settings, self._code = Settings(), LoadedCode()
         self._of_modules = ModuleSettings() if freezer.code else None
         self._orders = orders.digests(_digest_of_thawed)
@@ -204,6 +205,10 @@ class Fingerprint:
             (module, name, one) for module in (list(sys.modules) if walked else ()) if is_analysts(module)
             for name, one in getattr(sys.modules[module], "__dict__", {}).items() if id(one) in walked]
         self._files = HeldByXarray(freezer.in_netcdf)
+
+    def _values_met(self, steps: Any) -> list[Any]:
+        (digest := _DigestOfThawed(self._left_out)).of(self._parts, steps)
+        return digest.values_met()
 
     def check(self, steps: Any) -> None:
         """On a machine, which it first gives the imports, names, orders and settings that the client had."""
@@ -218,6 +223,7 @@ class Fingerprint:
         self._settings.apply()
         self._code.check()
         self._files.hold()
+        self.generators.take_over_hidden(lambda: self._values_met(steps))
         if _DigestOfThawed(self._left_out).of(self._parts, steps) != self._hash:
             raise BadInput("the job is another one on the pool's machines, which import your modules and open your "
                            "files afresh. If you have edited one of those, reload it or open it again. If you have "

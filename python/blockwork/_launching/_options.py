@@ -81,9 +81,9 @@ def run_options(keywords: Mapping[str, Any]) -> Any:
     return options
 
 
-def is_found_among_others(options: Any) -> bool:
-    """Whether a resume must tell the job from the script's others, since the code names no directory for it."""
-    return bool(options.command) and options.dir == from_command_line().dir
+def is_dir_named_by_code(options: Any) -> bool:
+    """Then that tells the job from the script's others."""
+    return bool(options.dir != from_command_line().dir)
 
 
 def of_pool(keywords: Mapping[str, Any]) -> Any:

@@ -11,7 +11,7 @@ import operator
 import pickle
 import random
 import sys
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from typing import Any, cast
 
 import numpy as np
@@ -186,12 +186,29 @@ class Generators:
 
     def __init__(self, sent: list[Any], in_modules: dict[tuple[Place, ...], Any]) -> None:
         self._all: dict[Any, Any] = {**dict(enumerate(sent)), **in_modules}
+        self._hidden: dict[str, tuple[Any, Any]] = {}
         self._pickled = {places: pickle.dumps(in_modules[places])
                          for places in sorted(in_modules, key=lambda places: any(map(_is_fixed, places)))}
 
+    def _unknown_among(self, values: list[Any]) -> dict[Any, Any]:
+        known = set(map(id, self._all.values()))
+        unknown = [one for one in values if _is_generator(one) and id(one) not in known]
+        return {f"hidden {number}": one for number, one in enumerate(unknown)}
+
+    def add_hidden(self, values: list[Any]) -> None:
+        """Those that have no place, such as the default of an argument, go by their order among what a digest meets."""
+        self._all |= (hidden := self._unknown_among(values))
+        self._hidden = {key: (_kind(one), _state_of(one)) for key, one in hidden.items()}
+
+    def take_over_hidden(self, values: Callable[[], list[Any]]) -> None:
+        for key, one in self._unknown_among(values() if self._hidden else []).items():
+            if key in self._hidden and self._hidden[key][0] == _kind(one):
+                _restore(one, self._hidden[key][1])
+                self._all[key] = one
+
     def __getstate__(self) -> dict[str, Any]:
         """A machine is not to import a module only because it has a generator."""
-        return vars(self) | {"_all": {key: one for key, one in self._all.items() if key not in self._pickled}}
+        return vars(self) | {"_all": {key: one for key, one in self._all.items() if type(key) is int}}
 
     def take_over(self) -> None:
         """On a machine, once it has imported the job's modules."""

@@ -491,11 +491,8 @@ class Job(StatisticsSteps, OutputSteps, AlgorithmSteps, SlidingSteps):
         rereadable, stamps = job_input.rereadable, job_input.stamps
         loose_values = self._loose_digest(inputs, named, digest, rereadable.paths())
         is_closed, orders = self._is_closed(inputs, digest), self._orders(digest)
-        has_own_code = any(map(is_analysts_code, digest.code))
-        if has_own_code and not _node.options() and _options.is_found_among_others(run_options):
-            lines, turns = call_site(self._left_out)
-            self._plan.call_site(repr((lines, turns)))
-            orders |= turns
+        of_own_code = any(map(is_analysts_code, digest.code)) and (
+            _circumstances.hash_of_extensions(), self._declare_call_site(run_options, orders))
         self._generators.find(reachable, self.grid.block_count)  # which draws from them
         if not loose_values and not self._is_rereadable and any(stamps):
             loose_values = (values,)  # without the files' versions, so that the engine can tell a restored one
@@ -509,7 +506,7 @@ class Job(StatisticsSteps, OutputSteps, AlgorithmSteps, SlidingSteps):
             self._last_check.declare(self._plan, self.grid, job_input)
             # The machines of one launch must agree on the orders. On one host, only a resume compares them.
             rest = (_identity.hash_of_code(), job_input.identity, self._identity, _node.options() and orders,
-                    has_own_code and _circumstances.for_fingerprint(_node.options()))
+                    of_own_code)
             identity = repr((values, stamps, rest))
             loose = loose_values and _engine.LooseIdentity(repr((loose_values, rest)), rereadable)
             return self._launch(run_options, identity, loose, times, rereadable, is_closed, job_input, live, finish,
@@ -520,6 +517,21 @@ class Job(StatisticsSteps, OutputSteps, AlgorithmSteps, SlidingSteps):
         if _node.shared_name() and _identity.start_of_client is None:
             orders.refuse_addresses()
         return orders.digests(digest_of) | ({} if _node.options() else _circumstances.variables_set(digest.words()))
+
+    def _declare_call_site(self, run_options: Any, orders: dict[str, str]) -> Any:
+        """On one host it may differ without harm, so it is added to `orders`. Returns what counts in the fingerprint.
+
+        Separate machines have only the fingerprint, and only those of Slurm all start in one folder.
+        """
+        folder = _circumstances.entered_folder()
+        if node := _node.options():
+            return node["is_slurms"] and folder and call_site(self._left_out)
+        if run_options.command:
+            lines, turns = call_site(self._left_out)
+            turns |= {"the folder that the script has entered": ascii(folder)} if folder else {}
+            self._plan.call_site(ascii((lines, turns)))
+            orders |= {} if _options.is_dir_named_by_code(run_options) else turns
+        return None
 
     def _is_closed(self, inputs: list[Any], digest: Digest) -> bool:
         """Whether the fingerprint covers all that decides the answer, by proof or on the author's word."""
