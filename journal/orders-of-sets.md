@@ -30,3 +30,27 @@ A set that a callback makes from anything but a named set is [still not seen](bu
 ## A wrong guess
 
 At first any mention of a set's name counted as a use. That refused a frozen dataclass, whose generated methods name all of its fields and call `hash`.
+
+## A second look
+
+`Orders` reads bytecode, and two more checks found [uses that it had misjudged](bugs/a-set-that-is-passed-on-has-another-order.md). We looked for a rule that would replace it.
+
+| option | what we found |
+| --- | --- |
+| Start the later interpreter with the first one's secret | **It works, but it is a hook, so it is not in the product.** `ctypes` reads the 24 bytes of `_Py_HashSecret`. A preloaded library of about ten lines wraps Python's raw allocator by `PyMem_SetAllocator`, copies them in at the first allocation after Python has drawn its own, and unwraps it. Two processes then agreed on `hash("eddy")` and `hash("__name__")` under Debian's 3.11.2, and under 3.11.7, 3.12.1 and 3.13.0. Only this option covers sets that callbacks and packages make, and refuses no job for its seed |
+| Compare the order of every named set, with no look at its uses | Without a seed that refuses nearly all. Even with one, a literal has another order when it comes from a `.pyc` than when it has just been compiled: under 1 seed of 30, for six names |
+| Refuse all code that has a set, unless there is a seed | It is one sentence, but it refuses `for label in set(labels)` |
+| Run the first launch's callbacks in an interpreter with a seed, as a pool does | Everything would have to be picklable, and a set that both the script and a callback make would then differ on one host too |
+
+So `Orders` stays, and errs further towards refusing. With a seed, hashes are the same [on every path](bugs/a-seed-does-not-always-give-one-order.md).
+
+A set that is derived on a pool inherits the table of its source, so the client looks for an order of filling that gives that table. In a prototype, of 100 random sets of names it found one for:
+
+| members | made from a list | from a literal | by a difference |
+| --- | --- | --- | --- |
+| 3, 4 or 6 | 100 | 100 | 100 |
+| 10 | 100 | 100 | 76 |
+| 18 | 77 | 99 | 70 |
+| 40 | 91 | 88 | 75 |
+
+Writing the table through `ctypes` would be exact, but a mistake there would corrupt the interpreter.

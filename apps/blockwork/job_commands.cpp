@@ -159,7 +159,7 @@ int resume(const Words& words) {
   // orders would be mixed in the answer if they do matter (journal/orders-of-sets.md).
   app.add_flag_callback(
       "--any-order", [] { setenv(bw::any_order_variable, "1", 1); },
-      "your word that the answer does not depend on the order of Python's sets");
+      "your word that what a refusal names, such as a set's order, cannot change the answer");
   parse(app, words);
 
   const bw::JobDir dir = dir_to_resume(path);

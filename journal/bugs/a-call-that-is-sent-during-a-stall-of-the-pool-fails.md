@@ -1,6 +1,6 @@
 # A call that is sent while all of a pool's machines are stalled fails
 
-Group: progress. Kind: broken promise. Rank: 3. State: open.
+Group: progress. Kind: broken promise. Rank: 3. State: fixed.
 
 **Found by.** An independent check of pools, resumes and Slurm.
 
@@ -8,8 +8,9 @@ Group: progress. Kind: broken promise. Rank: 3. State: open.
 
 **Cause.** A client that has seen no sign of life takes the pool for dead.
 
-**Attempts.** It is fixed for a client that was already waiting, which has seen such signs (`test_a_client_that_is_queued_waits_for_stalled_machines`). A new one cannot tell a stalled host from a dead one, and a pool that was killed must keep no client waiting. A longer wait would only move the limit.
+**Fix.** Each machine locks one byte of the pool's file `seat-locks`. The system keeps that lock for a stalled process, and drops it for a dead one. A client waits, and says so, while any seat is locked. A longer timeout would only have moved the limit.
+A client that has seen a sign of life waits in any case. On a file system without locks between hosts, that is all the evidence there is.
 
-**To avoid it.** Send the call again.
+**Test.** `test_pool_clients.py::test_so_do_those_that_come_during_the_stall`, and `test_but_not_once_the_stalled_machines_have_been_killed`.
 
-**Test.** `test_pool_clients.py::test_so_does_one_that_comes_during_the_stall`, which is expected to fail.
+**Cost.** One more file in a pool's directory. If a whole host dies, a client waits until the file server drops its locks. That was not tried on NFS.

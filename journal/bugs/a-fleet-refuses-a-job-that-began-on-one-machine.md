@@ -1,6 +1,6 @@
 # Several machines refuse a job that began on one, if its input is on a local disk
 
-Group: identity. Kind: broken promise. Rank: 3. State: open.
+Group: identity. Kind: broken promise. Rank: 3. State: fixed.
 
 **Found by.** Building the lasting copy. It breaks promise 34.
 
@@ -8,6 +8,9 @@ Group: identity. Kind: broken promise. Rank: 3. State: open.
 
 **Cause.** Several machines know a file that may not be shared by its contents, and one machine does not. So their fingerprints differ.
 
-**To avoid it.** Begin the job on several machines, or go on with one.
+**Fix.** `blockwork node` reads in the record whether the job began on one machine or on several, and its program knows the input as those did. A copy of the file on another disk is still refused, since nobody has hashed the first one.
+Machines with `--peers` do not read the ledger before they start, so go on from one machine without that option.
 
-**Test.** `test_known_issues.py::test_several_machines_go_on_with_a_job_that_began_on_one`, which is expected to fail.
+**Test.** `test_lasting.py::test_several_machines_go_on_with_a_job_that_began_on_one`.
+
+**Cost.** One more reading of the ledger for each `blockwork node` without `--peers`.

@@ -1,6 +1,6 @@
 # A pool copies a value that a callback compares by its identity
 
-Group: identity. Kind: wrong answer. Rank: 3. State: open.
+Group: identity. Kind: wrong answer. Rank: 3. State: fixed.
 
 **Found by.** An independent check of pools, resumes and Slurm.
 
@@ -8,8 +8,11 @@ Group: identity. Kind: wrong answer. Rank: 3. State: open.
 
 **Cause.** A value travels as a copy, and only what the callbacks name travels at all.
 
-**Attempts.** It is [fixed for plain objects of the analyst's modules](a-pool-has-two-copies-of-a-modules-object.md), but not for those with slots or a pickling of their own. Pickle asks no reducer about a float, so to keep that would cost a call for every number that is sent.
+**Fix.** A value that a module of the analyst's holds, a NaN, and a marker of a package such as `dataclasses.MISSING` are sent with their places in the modules. A machine takes the object that its own import has made, if nothing but its identity tells that from the copy. One NaN that is sent twice stays one.
+Sending only the place would lose what the script has done to a module's list. Putting the copy in its place would part it from the default of an argument.
 
-**To avoid it.** Compare values, as with `np.isnan`.
+A subclass that no callback names still does not travel. That is something which the client has set in a module, and `self_contained` is the word that the job takes nothing from there.
 
-**Test.** `test_one_answer.py::test_nan_is_found_in_a_list_on_a_pool`, which is expected to fail.
+**Test.** `test_one_answer.py`, the rows "NaN and the markers of packages", "other values of a module that are compared by identity" and "tables of a module that the script has filled".
+
+**Cost.** Pickle calls a function of Python for each value that it sends. An array is one value.

@@ -8,8 +8,9 @@ Group: identity. Kind: wrong answer. Rank: 2. State: fixed.
 
 **Cause.** The digest covers only the members of a module that the code names.
 
-**Fix.** If the code calls `getattr`, a pool compares all plain settings of each module that is passed on.
+**Fix.** The public, plain settings of the analyst's modules, and of their classes and objects, are sent with every job of the analyst's code. A setting that the code names outright is still compared first, since setting it may have had other effects.
+Two earlier fixes compared the modules that seemed to go into `getattr`. The first refused sound jobs. The second missed a module that a helper was given, a number of NumPy, and a setting behind an accessor of xarray.
 
-**Test.** `test_one_answer.py::test_a_modules_setting_that_is_read_by_a_formatted_name_is_compared`.
+**Test.** `test_one_answer.py`, the row "settings of a module that are read by a formatted name".
 
-**Cost.** None.
+**Cost.** Up to 10,000 numbers for each setting go with each such call. Larger values and private names are not sent.

@@ -8,8 +8,9 @@ Group: progress. Kind: hang. Rank: 2. State: fixed.
 
 **Cause.** The job was told of two machines, and does not load what it could not save twice.
 
-**Fix.** If the job waits for that, has run no callback, and the pool has one machine, its client cancels it and sends it again. We did not let such a job begin alone, since it would then do so whenever its second machine is only slow.
+**Fix.** A pool's job begins alone once no machine has arrived for 10 s, as a pool of one does at once.
+At first its client cancelled it and sent it again. A second check showed that this still hung if the client had died, if only the machine's program had, or if the machines had been replaced meanwhile. That mechanism is gone.
 
-**Test.** `test_pool_clients.py::test_a_job_does_not_wait_for_a_machine_that_had_died_unnoticed_before_it`.
+**Test.** `Joining.APoolsJobBeginsAloneIfItsSecondMachineDoesNotCome`, and `test_pool_clients.py::test_a_job_does_not_wait_for_a_machine_that_had_died_unnoticed_before_it`.
 
-**Cost.** If the client has died too, the job waits until it is cancelled.
+**Cost.** If a second machine is only over 10 s late, the job has one copy until it comes.

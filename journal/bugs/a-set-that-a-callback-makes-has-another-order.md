@@ -10,7 +10,8 @@ Group: identity. Kind: unnoticed change. Rank: 3. State: open.
 
 **Attempts.** It is fixed if the script was started with any number in `PYTHONHASHSEED`, since pools and resumes now take that over. Nodes and Slurm always had one seed.
 We considered refusing each job whose code makes a set and walks over it. But code does not show what a set will hold, so that would refuse `for label in set(labels)`, which is ordinary and right.
-To copy the secret into another interpreter takes a preloaded library that answers `getrandom`, and such hooks [were removed](../after-the-watchers.md).
+A preloaded library that copies the secret into the later interpreter [worked in a prototype](../orders-of-sets.md#a-second-look). It is a hook, and the project has ruled those out.
+On a pool, a set that is derived from a large set of numbers may likewise have another order, if the table of that set cannot be built again.
 
 **To avoid it.** Use `sorted`, or start the script with `PYTHONHASHSEED=0`.
 
