@@ -102,6 +102,8 @@ SETTINGS = {
         "os.environ['SCRATCH'] = tempfile.mkdtemp(dir='.')\nvalue = lambda: os.getenv('SCRATCH', '.') and 1", {}, ""),
     "a check for missing names": (f"names = {NAMES}\ndef value():\n    missing = names - set(sorted(names))\n"
                                   "    if missing:\n        raise ValueError(missing)\n    return 1", {}, ""),
+    "the same with a walrus": (f"names = {NAMES}\ndef value():\n    if missing := names - set(sorted(names)):\n"
+                               "        raise ValueError(missing)\n    return 1", {}, ""),
     "a difference in a helper's variable": (
         f"names = {NAMES}\ndef weigh(among):\n    rest = among - {{'w'}}\n    return {WEIGHED.format('rest')}\n"
         "value = lambda: weigh(names)", {}, "pool resume"),
@@ -113,19 +115,30 @@ SETTINGS = {
                          "value = lambda: sum(i * cell for i, cell in enumerate(cells))", {}, ""),
     "a set under a seed": (WALKS, SEED, ""),
     "a set that a callback makes under a seed": (MAKES, SEED, ""),
+    "a difference of sets under a seed": (DERIVES.replace("{'w'}", "{'w'} | {'x'}"), SEED, ""),
+    "a seed that the script sets too late": ("os.environ['PYTHONHASHSEED'] = '7'\n" + MAKES, SEED, ""),
     "hash under a seed": (HASHES, SEED, ""),
     "a set": (WALKS, {}, "resume"),
     "a set in a dict": (f"groups = dict(all={NAMES})\nvalue = lambda: " + WEIGHED.format("groups['all']"),
                         {}, "resume"),
     "a set in a module": (ELSEWHERE + "value = lambda: " + WEIGHED.format("physics.NAMES"),
                           {"lib/physics.py": f"NAMES = {NAMES}"}, "resume"),
+    "a set behind an object of NumPy": (WALKS + "\nhidden = np.vectorize(lambda cell, value=value: value())\n"
+                                        "value = lambda: int(hidden(0))", {}, "resume"),
+    "a set that is given to a method called add": (
+        f"names = {NAMES}\nclass Sum:\n    def add(self, among): return {WEIGHED.format('among')}\n"
+        "value = lambda: Sum().add(names)", {}, "resume"),
+    "a set beside one that is only asked": (WALKS + " + ('u' in {'u', 'v', 'w'}) + len(set('uv'))", {}, "resume"),
+    "a difference of a keyword argument": (
+        f"names = {NAMES}\nweigh = lambda *, among: " + WEIGHED.format("among - {'w'}") +
+        "\nvalue = functools.partial(weigh, among=names)", {}, "pool resume"),
     "a difference of sets": (DERIVES, {}, "pool resume"),
     "hash": (HASHES, {}, "pool resume"),
 }
 
 # For each line that it is sent, it runs that, and then a job here and on the pool.
 CLIENT = """
-import importlib, json, os, sys, tempfile
+import functools, importlib, json, os, sys, tempfile
 import numpy as np, blockwork as bw
 {}
 
@@ -214,7 +227,7 @@ def check_setting(folder, start_client, definitions, world, may_refuse):
     def by_script():
         return float((folder / "right").read_text())
 
-    job.change({"$PYTHONHASHSEED": None})
+    job.change({"$PYTHONHASHSEED": "random"})
     remedies = {"--from-start": lambda: resumed(job, "--from-start") == by_script() == resumed(job)}
     check(resumed(job, "--unchanged"), by_script(), remedies if "resume" in may_refuse else {})
 
@@ -261,7 +274,7 @@ def test_a_call_of_the_library_obeys_the_clients_settings(tmp_path, pool, script
 
 
 MODEL = """
-import numpy as np
+import dataclasses, numpy as np
 class Basin:
     depth = 1
 BASINS = {"Atlantic": Basin(), "Pacific": Basin()}
@@ -269,6 +282,13 @@ ATLANTIC, LAND, rng = BASINS["Atlantic"], object(), np.random.default_rng(42)
 current = ATLANTIC
 def basin_of(block): return [ATLANTIC, BASINS["Pacific"], LAND][block.id]
 def noise(): return rng.normal()
+@dataclasses.dataclass(slots=True, eq=False)
+class Scheme:
+    order: int
+UPWIND, MEAN, FILL, LEVELS, STEPS, late = Scheme(1), "the mean", -999., [0, 10], {}, None
+def count_own(*given, own=(UPWIND, MEAN, FILL, LEVELS)): return sum(a is b for a, b in zip(given, own))
+def late_noise(): return late.normal()
+def own_noise(*, rng=np.random.default_rng(5)): return rng.normal()
 """
 SERIES = {
     "an answer of the script's own class": """
@@ -289,6 +309,34 @@ SERIES = {
         print(bw.apply(lambda cells, a, b: cells * (a.depth - b.depth), xarray.DataArray([1., 2]), whole="dim_0",
                        kwargs=dict(a=model.current, b=model.ATLANTIC), self_contained=True, processes=1).values)
     """,
+    "other values of a module that are compared by identity": """
+        from model import FILL, LEVELS, MEAN, UPWIND, count_own
+        print(gathered(lambda given=[UPWIND, MEAN, FILL, LEVELS]: count_own(*given)))
+    """,
+    "NaN and the markers of packages": """
+        import dataclasses, math
+        missing = [np.nan, math.nan, own := float("nan"), dataclasses.MISSING]
+        print(gathered(lambda: [missing.count(one) for one in (np.nan, math.nan, own, dataclasses.MISSING)]))
+    """,
+    "tables of a module that the script has filled": """
+        from model import LEVELS, STEPS
+        LEVELS.append(50)
+        STEPS["count"] = lambda: len(STEPS)
+        print(gathered(lambda: STEPS["count"]() + sum(LEVELS)))
+    """,
+    "settings of a module that are read by a formatted name": """
+        import model
+        model.FILL, model.Basin.depth = np.float32(7), 30
+        setting = lambda holder, name: getattr(holder, name.swapcase())
+        print(gathered(lambda: setting(model, "fill") * setting(setting(model, "bASIN"), "DEPTH")))
+    """,
+    "a generator that the script gives to a module": """
+        import model
+        model.late, model.rng = np.random.default_rng(1), np.random.Generator(bits := np.random.Philox(2))
+        for _ in range(2):
+            print(gathered(model.late_noise), gathered(lambda: bits.random_raw() % 9 + model.noise()))
+    """,
+    "a generator that is a default": "from model import own_noise as one\nprint(gathered(one), gathered(one), one())",
     "a generator in a module": "import model\nprint(gathered(model.noise), gathered(model.noise), model.noise())",
     "shared generators under other names": """
         import random
@@ -300,7 +348,10 @@ SERIES = {
     "an attribute of a table": """
         import pandas
         (table := pandas.DataFrame({"depth": [1]})).limit = 5
-        print(gathered(lambda: getattr(table, "limit", 0)))
+        class Casts(pandas.DataFrame):
+            _metadata, _constructor = ["cruise"], property(lambda self: Casts)
+        (casts := Casts({"depth": [2]})).cruise = "A16"
+        print(gathered(lambda: (getattr(table, "limit", 0), casts.cruise, int(casts.depth[0]))))
     """,
     "a stencil of Numba": """
         import numba
@@ -338,13 +389,6 @@ def test_a_store_in_the_clients_memory_is_not_read_as_empty(pool):
         bw.reduce(xr.open_zarr("memory://only-here.zarr").sst, "sum", self_contained=True, pool=pool)
 
 
-def test_a_modules_setting_that_is_read_by_a_formatted_name_is_compared(tmp_path, start_client):
-    definitions = ELSEWHERE + "value = lambda: getattr(physics, 'gain'.upper())"
-    client = start_client(Stopped(tmp_path, definitions, {"lib/physics.py": "GAIN = 1"}), definitions)
-    assert client() == [11] * 3
-    assert "set a variable inside a module" in str(client("physics.GAIN = 30")[-1])
-
-
 def test_nodes_may_be_started_from_different_folders(jobs):
     write(jobs, "os.chdir(HOME := os.path.dirname(__file__))\nprint(held('never'))")
     blockwork("secret", jobs.folder / "secret", check=True)
@@ -353,8 +397,3 @@ def test_nodes_may_be_started_from_different_folders(jobs):
                               jobs.folder / "ledger", "--", sys.executable, jobs.folder / "script.py"),
                         jobs.folder / name) for name, start in [("a", "."), ("b", "..")]]
     assert [node.wait() for node in nodes] == [0, 0], [node.stderr for node in nodes]
-
-
-@pytest.mark.known_issue("a-pool-copies-a-value-that-is-compared-by-identity")
-def test_nan_is_found_in_a_list_on_a_pool(tmp_path, start_client):
-    check_setting(tmp_path, start_client, "missing = [np.nan]\nvalue = lambda: int(np.nan in missing)", {}, "pool")

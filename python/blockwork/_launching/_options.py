@@ -81,6 +81,11 @@ def run_options(keywords: Mapping[str, Any]) -> Any:
     return options
 
 
+def is_dir_named_by_code(options: Any) -> bool:
+    """Then that tells the job from the script's others."""
+    return bool(options.dir != from_command_line().dir)
+
+
 def of_pool(keywords: Mapping[str, Any]) -> Any:
     """The options with which a call is sent to a pool, or None if it runs here. `keywords` may hold any others."""
     chosen = {name: keywords[name] for name in keywords.keys() & {"pool", "check"}}
