@@ -50,6 +50,7 @@ class Coordinator {
 
   const Record& record() const { return ledger_.record(); }
   bool is_small() const { return failure_detector_.peers().size() <= Settings().relay_width; }
+  bool ledger_works() const { return !ledger_.unreachable() && !ledger_.refuses_writes(); }
   bool is_saving() const;
   bool is_running() const { return record().view->started() && !recovery_.is_paused(); }
 

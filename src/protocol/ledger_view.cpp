@@ -141,7 +141,7 @@ void LedgerView::on_status(const Bytes& bytes, Time asked_at) {
     if (!bytes.empty()) {
       coordinator_status = from_bytes<CoordinatorStatus>(bytes);
       checkpoint_history_ = coordinator_status.checkpoints;
-      silent_machines_ = coordinator_status.silent;
+      away_ = coordinator_status.away;
       under_way_at_ = coordinator_status.under_way_at;
       last_written_at_ = coordinator_status.written_at;
       if (!first_written_at_) first_written_at_ = last_written_at_;

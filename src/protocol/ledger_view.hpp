@@ -20,6 +20,7 @@ class LedgerView {
   // Until the ledger has a record, this has version 0 and no view.
   const Record& record() const { return record_; }
   bool was_read() const { return read_at_.has_value(); }
+  bool was_read_since(Time time) const { return read_at_ >= time; }
   bool unreachable() const { return unreachable_; }  // the last read got no answer
 
   // Whether the last few compare-and-swaps had no effect, the last of them just now.
@@ -42,7 +43,7 @@ class LedgerView {
   Duration status_stalled_for() const { return status_stalled_for_; }
   // This comes from the last status that was read, whichever coordinator wrote it.
   const CheckpointHistory& checkpoint_history() const { return checkpoint_history_; }
-  const std::vector<MachineId>& silent_machines() const { return silent_machines_; }
+  const std::vector<MachineId>& away() const { return away_; }
   std::optional<Duration> under_way_at() const { return under_way_at_; }
   // When the last status was written, if that was before this process began. Any node that had
   // reached the ledger since would have taken over, and written another.
@@ -87,7 +88,7 @@ class LedgerView {
   std::optional<Time> status_seen_at_;
   Duration status_stalled_for_{};
   CheckpointHistory checkpoint_history_;
-  std::vector<MachineId> silent_machines_;
+  std::vector<MachineId> away_;
   std::optional<Duration> under_way_at_;
   Time started_at_{};  // on the host's clock, which also runs while this process is stopped
   std::optional<Duration> first_written_at_;  // of the statuses that were read

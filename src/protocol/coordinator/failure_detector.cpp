@@ -9,7 +9,7 @@ FailureDetector::FailureDetector(NodeContext& context, const View& view,
     : context_(context), began_at_(context.now), last_arrival_(context.now), epoch_(view.epoch) {
   on_view(view, {});
   for (auto& [name, peer] : peers_) {
-    if (std::ranges::count(previous.did_not_hear, peer.machine) > 0) peer.returned_at = context.now;
+    if (std::ranges::count(previous.away, peer.machine) > 0) peer.returned_at = context.now;
     if (peer.node.instance != previous.instance) continue;
     peer.heard_at -=
         std::min(previous.silent_for, context.scaled_failure_timeout() - Timeouts::status_interval);
@@ -20,10 +20,7 @@ FailureDetector::FailureDetector(NodeContext& context, const View& view,
 void FailureDetector::on_view(const View& view, Generation generation) {
   if (std::exchange(epoch_, view.epoch) != view.epoch) {
     first_return_.reset();
-    if (view.rolled_back == view.epoch) {
-      rolled_back_in_ = generation;
-      for (auto& [name, peer] : peers_) peer.returned_at.reset();
-    }
+    if (view.rolled_back == view.epoch) rolled_back_in_ = generation;
   }
   for (std::size_t i = 0; i < view.members.size(); ++i) {
     const NodeInfo& node = view.members[i].node;
@@ -252,6 +249,26 @@ bool FailureDetector::is_any_connecting() const {
     return peer.heartbeat && peer.heartbeat->coordinator_unreachable &&
            context_.now - peer.arrived_at < context_.timeouts().first_contact();
   });
+}
+
+bool FailureDetector::has_just_returned(const PeerState& peer) const {
+  return peer.returned_at && context_.now - *peer.returned_at < context_.timeouts().first_contact();
+}
+
+std::vector<MachineId> FailureDetector::away(const View& view) const {
+  std::vector<MachineId> away;
+  for (const auto& [name, peer] : peers_) {
+    if (peer.machine && view.member(*peer.machine).alive &&
+        (peer.silent_at || has_just_returned(peer)))
+      away.push_back(*peer.machine);
+  }
+  return away;
+}
+
+void FailureDetector::prolong_returns() {
+  for (auto& [name, peer] : peers_) {
+    if (has_just_returned(peer)) peer.returned_at = context_.now;
+  }
 }
 
 std::vector<LinkMonitor::Sample> FailureDetector::link_samples(const View& view) const {

@@ -25,7 +25,8 @@ struct PeerState {
   Time spoke_at{};              // when its last heartbeat came
   Time incarnation_began_at{};  // when its present workers were first heard of
   Time arrived_at{};            // when its first heartbeat came
-  // When it was last heard again after a silence for which it could have been evicted.
+  // When it was last heard again after a silence for which it could have been evicted. This
+  // outlasts a rollback, since a connection that stalled in that silence may break only afterwards.
   std::optional<Time> returned_at{};
   std::optional<Address> relay{};  // through which its last heartbeat came, unless it is in doubt
   std::uint32_t processes = 0;     // how many node processes have been heard under this name
@@ -46,7 +47,7 @@ struct PeerState {
 struct PreviousCoordinator {
   NodeInstanceId instance;
   Duration silent_for{};
-  std::vector<MachineId> did_not_hear{};  // the silent members in its last status
+  std::vector<MachineId> away{};  // as in its last status
 };
 
 class FailureDetector {
@@ -92,12 +93,19 @@ class FailureDetector {
   // Whether a node that has only just begun to send heartbeats does not hear the replies yet.
   bool is_any_connecting() const;
 
+  // See CoordinatorStatus::away.
+  std::vector<MachineId> away(const View& view) const;
+  // Call this while the ledger fails. No report of a broken link can be dealt with then, so the
+  // time since a machine's return must not run out.
+  void prolong_returns();
+
   // What the LinkMonitor needs to know of each live member.
   std::vector<LinkMonitor::Sample> link_samples(const View& view) const;
 
  private:
   bool has_new_fleet_come() const;
   bool is_reached(const PeerState& peer) const;
+  bool has_just_returned(const PeerState& peer) const;
   void hear(PeerState& peer);
   void probe_if_in_doubt(PeerState& peer);
   void probe(PeerState& peer);

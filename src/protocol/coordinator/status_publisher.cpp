@@ -94,7 +94,8 @@ void StatusPublisher::publish(const ClusterSnapshot& cluster, const Situation& s
              .awaits_second_store = situation.awaits_second_store,
              .awaits_word = situation.awaits_word,
              .lasting_trouble = situation.lasting_trouble,
-             .under_way_at = status_.under_way_at};
+             .under_way_at = status_.under_way_at,
+             .away = cluster.detector.away(cluster.view)};
   // The first machine of a resume says "running" too, until the old members count as silent.
   if (state == JobState::paused || (state == JobState::running && knows_a_member(cluster)))
     status_.under_way_at = status_.written_at;

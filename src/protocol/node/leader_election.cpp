@@ -172,7 +172,8 @@ bool LeaderElection::is_coordinator_in_minority() const {
 void LeaderElection::challenge_other_side(Duration wait) {
   const Record& record = ledger_.record();
   const CoordinatorStatus& status = ledger_.coordinator_status();
-  if (status.sequence == 0) return;
+  // A status from before the partition says nothing of the size of the coordinator's side.
+  if (status.sequence == 0 || !ledger_.was_read_since(effective_at_)) return;
   const bool is_paused = !status.missing.empty();
   const bool is_first_contact = time_since_heard() <= context_.timeouts().first_contact() + wait;
   if (!record.view->started() && is_first_contact) return;
