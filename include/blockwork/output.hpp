@@ -154,6 +154,8 @@ class Output {
   // A block that runs again stages the same bytes under another name. If this gives one hash for
   // both pieces, a writer that has had the first can go on without the second.
   virtual std::optional<Hash> contents_of(const Bytes& /*piece*/) const { return std::nullopt; }
+  // The same for every staged piece, whether or not a writer could do without it.
+  virtual std::optional<Hash> digest_of(const Bytes& piece) const { return contents_of(piece); }
   virtual void remove_pieces_if(const std::function<bool(const StagedPiece&)>& /*is_garbage*/) {}
 
   // A writer works in an attempt: a place of its own beside the output, with a name that begins

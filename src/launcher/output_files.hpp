@@ -50,6 +50,10 @@ class OutputFiles {
   void publish();
   void drop_writers();
 
+  // A hash of the log that complete() was given, which leaves out where its pieces are kept. Two
+  // runs that have made the same outputs and the same result have the same digest.
+  Hash digest_of_log(Hash head) const;
+
   // Stops following the log, and reads a blob through the index that the writers use.
   std::optional<Bytes> read(Hash blob);
 
@@ -84,6 +88,7 @@ class OutputFiles {
   std::deque<WrittenPiece> written_;                    // to those
   std::size_t matched_ = 0;        // how many of them are known to be the log's
   std::map<Hash, Hash> contents_;  // by their hashes: see Output::contents_of
+  std::map<Hash, Hash> digests_;   // of the staged pieces that have no entry there
   std::atomic<std::uint64_t> steps_ = 0;
   Attempts attempts_;
   std::string attempt_;        // in which the writers are

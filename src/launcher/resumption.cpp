@@ -237,7 +237,7 @@ void turn_to_second_plan(PreparedJob& job, bool is_touched) {
     if (has_other_input) record.touched_input = job.setup.input;
     clear_outcome(record, /*drops_commit=*/true);
     record.has_second_plan = true;
-    record.set_aside.commit = record.set_aside.lasting = nullptr;
+    record.set_aside = {};
     // The second plan may have other blocks.
     record.schedules = window_schedules(job.setup.plan, job.setup.settings.schedule);
     record.commit = record.lasting = nullptr;

@@ -35,7 +35,7 @@ bool committed_round_never_falls(const Record& before, const Record& next) {
 bool begins_lineage_from_one_commit(const Record& before, const Record& next) {
   return next.view != before.view && next.view->rolled_back == next.view->epoch &&
          (!next.commit || is_same(next.commit, before.lasting) ||
-          is_same(next.commit, before.set_aside.commit) ||
+          before.set_aside.find(next.commit->generation) ||
           is_same(next.commit, before.set_aside.lasting));
 }
 
@@ -43,8 +43,9 @@ bool sets_aside_only_what_is_ahead(const Record& before, const Record& next) {
   const auto is_ahead = [&](const std::shared_ptr<const Commit>& aside) {
     return !aside || !next.commit || next.commit->round < aside->round;
   };
-  if (!next.set_aside.commit) return !next.set_aside.lasting;
-  return next.launch == before.launch && is_ahead(next.set_aside.commit) &&
+  if (next.set_aside.empty()) return !next.set_aside.lasting;
+  return next.launch == before.launch && std::ranges::all_of(next.set_aside.commits, is_ahead) &&
+         std::ranges::is_sorted(next.set_aside.commits, std::greater(), &Commit::round) &&
          is_ahead(next.set_aside.lasting);
 }
 

@@ -58,6 +58,17 @@ std::vector<const Shard*> Commit::parts() const {
   return all;
 }
 
+std::vector<const Shard*> SetAside::parts() const {
+  std::vector<const Shard*> all;
+  for (const auto& commit : commits) std::ranges::copy(commit->parts(), std::back_inserter(all));
+  return all;
+}
+
+std::shared_ptr<const Commit> SetAside::find(Generation generation) const {
+  const auto found = std::ranges::find(commits, generation, &Commit::generation);
+  return found != commits.end() ? *found : nullptr;
+}
+
 void validate(const Record& record) {
   const auto check = [](bool holds) {
     if (!holds) throw Malformed("the ledger's record contradicts itself");
@@ -82,9 +93,8 @@ void validate(const Record& record) {
   if (record.commit) std::ranges::for_each(record.commit->shards, check_shard);
   if (record.commit) check_shard(record.commit->output);
   if (record.outcome) check_shard(record.outcome->log);
-  if (record.set_aside.commit) {
-    for (const Shard* part : record.set_aside.commit->parts()) check_shard(*part);
-  }
+  for (const auto& commit : record.set_aside.commits) check(commit != nullptr);
+  for (const Shard* part : record.set_aside.parts()) check_shard(*part);
   const auto check_stripes = [&](const Stripes& stripes) {
     check(!stripes.contains(main_log));
     for (const auto& [id, stripe] : stripes) check_shard(stripe);
@@ -92,7 +102,7 @@ void validate(const Record& record) {
   if (record.commit) check_stripes(record.commit->stripes);
   if (record.outcome) check_stripes(record.outcome->stripes);
   check((!record.lasting || record.commit) &&
-        (!record.set_aside.lasting || record.set_aside.commit));
+        (!record.set_aside.lasting || !record.set_aside.empty()));
   for (const Commit* lasting : {record.lasting.get(), record.set_aside.lasting.get()}) {
     for (const Shard* part : lasting != nullptr ? lasting->parts() : std::vector<const Shard*>()) {
       check_shard(*part);

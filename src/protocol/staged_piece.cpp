@@ -10,8 +10,8 @@ bool GarbageRule::is_garbage(const StagedPiece& piece, const Record& record,
                              const std::set<Hash>& committed) const {
   const auto& [epoch, block, window] = piece.origin;
   if (committed.contains(piece.hash)) return false;
-  // The log of that commit may be out of reach, so nobody can tell which pieces it names.
-  if (record.set_aside.commit) return false;
+  // The log of such a commit may be out of reach, so nobody can tell which pieces it names.
+  if (!record.set_aside.empty()) return false;
   if (job_slides_) {
     // Any attempt at a window may come to count, however old, until a commit has chosen one. If
     // that commit is taken back, the window is computed anew in a later epoch.

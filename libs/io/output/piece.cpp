@@ -75,10 +75,14 @@ Piece open_piece(const Bytes& piece) {
 }
 
 std::optional<Hash> contents_of_staged(const Destination& destination, const Bytes& piece) {
-  const auto logged = from_bytes<LoggedPiece>(piece);
-  if (!logged.receipt || (logged.use == Use::adopt && !destination.is_in_bucket())) {
+  if (from_bytes<LoggedPiece>(piece).use == Use::adopt && !destination.is_in_bucket())
     return std::nullopt;
-  }
+  return digest_of_staged(piece);
+}
+
+std::optional<Hash> digest_of_staged(const Bytes& piece) {
+  const auto logged = from_bytes<LoggedPiece>(piece);
+  if (!logged.receipt) return std::nullopt;
   return hash_of(to_bytes(logged.header, logged.receipt->parts, logged.receipt->contents));
 }
 

@@ -50,6 +50,7 @@ class PieceStager {
 // For Output::contents_of. Parts that are adopted in a folder have none. A draft that kept its
 // links to the earlier files would need room for both, and linking the new ones costs little.
 std::optional<Hash> contents_of_staged(const Destination& destination, const Bytes& piece);
+std::optional<Hash> digest_of_staged(const Bytes& piece);  // for Output::digest_of
 
 // The piece that a staged file belongs to, from the file's name. Nothing if it is another run's,
 // whose commit may need it.

@@ -72,6 +72,7 @@ class StagedOutput : public Interface,
   std::optional<Hash> contents_of(const Bytes& piece) const final {
     return contents_of_staged(destination_, piece);
   }
+  std::optional<Hash> digest_of(const Bytes& piece) const final { return digest_of_staged(piece); }
 
   void remove_pieces_if(const std::function<bool(const StagedPiece&)>& is_garbage) final {
     destination_.area().remove_files_if([&](const std::string& file) {

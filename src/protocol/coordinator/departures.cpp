@@ -35,7 +35,7 @@ bool knows_its_replicas(const ClusterSnapshot& cluster, const Heartbeat& heartbe
 
 // Whether the record lists too few other holders for some part that this machine has set aside.
 bool has_set_aside_to_hand_over(const ClusterSnapshot& cluster, const Heartbeat& heartbeat) {
-  const std::shared_ptr<const Commit>& commit = cluster.record.set_aside.commit;
+  const SetAside& set_aside = cluster.record.set_aside;
   const auto wanted = std::min<std::ptrdiff_t>(std::ssize(cluster.replicas.staying()), 2);
   const auto is_needed = [&](const Shard* part) {
     const auto is_listed = [&](MachineId one) {
@@ -45,8 +45,8 @@ bool has_set_aside_to_hand_over(const ClusterSnapshot& cluster, const Heartbeat&
            std::ranges::count_if(cluster.replicas.staying_set_aside_holders(part->manifest),
                                  is_listed) < wanted;
   };
-  return commit &&
-         (heartbeat.store.is_checking_set_aside || std::ranges::any_of(commit->parts(), is_needed));
+  return !set_aside.empty() && (heartbeat.store.is_checking_set_aside ||
+                                std::ranges::any_of(set_aside.parts(), is_needed));
 }
 
 }  // namespace

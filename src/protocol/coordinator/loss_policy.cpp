@@ -81,7 +81,7 @@ void LossPolicy::restart_if_asked(const ClusterSnapshot& cluster, EpochChange& c
 
 void LossPolicy::reinstate_if_whole(const ClusterSnapshot& cluster, EpochChange& change) const {
   const Record& record = cluster.record;
-  if (!record.set_aside.commit || change.origin || count_able_to_work(record, change.view) == 0)
+  if (record.set_aside.empty() || change.origin || count_able_to_work(record, change.view) == 0)
     return;
   const auto is_ahead = [&](const Commit& one) { return paused_since_ || one.round > slowest_; };
   const auto is_held = [&](const Shard* part) {
@@ -91,15 +91,18 @@ void LossPolicy::reinstate_if_whole(const ClusterSnapshot& cluster, EpochChange&
              peer->heartbeat->store.set_aside.contains(part->manifest);
     });
   };
+  // The one that is furthest ahead comes first.
+  const auto whole = std::ranges::find_if(record.set_aside.commits, [&](const auto& one) {
+    return is_ahead(*one) && std::ranges::all_of(one->parts(), is_held);
+  });
   const std::shared_ptr<const Commit>& copied = record.set_aside.lasting;
-  if (is_ahead(*record.set_aside.commit) &&
-      std::ranges::all_of(record.set_aside.commit->parts(), is_held)) {
-    change.origin = {Cause::holders_returned, record.set_aside.commit};
+  if (whole != record.set_aside.commits.end()) {
+    change.origin = {Cause::holders_returned, *whole};
     change.roll_back("the holders of a later commit have returned");
   } else if (copied && has_copy_returned_ && is_ahead(*copied)) {
     // A commit may have gained holders since it was copied.
-    const bool is_same = copied->generation == record.set_aside.commit->generation;
-    change.origin = {Cause::copy_returned, is_same ? record.set_aside.commit : copied};
+    const std::shared_ptr<const Commit> same = record.set_aside.find(copied->generation);
+    change.origin = {Cause::copy_returned, same ? same : copied};
     change.roll_back("the lasting copy of a later commit is there again");
   }
 }
@@ -115,10 +118,10 @@ void begin_lineage(const ClusterSnapshot& cluster, const EpochChange::Origin& or
   const std::shared_ptr<const Commit> given_up = std::exchange(next.commit, origin.commit);
   if (origin.cause == Cause::copy_returned) {
     next.lasting = std::exchange(next.set_aside.lasting, nullptr);
-  } else if (origin.cause != Cause::loss) {
-    next.set_aside.commit = nullptr;
-  } else if (!next.set_aside.commit) {  // Otherwise that is further ahead.
-    next.set_aside.commit = cluster.replicas.with_holders(given_up);
+  } else if (origin.cause == Cause::operator_asked) {
+    next.set_aside.commits.clear();
+  } else if (origin.cause == Cause::loss) {
+    next.set_aside.commits.push_back(cluster.replicas.with_holders(given_up));
   }
   // A lasting commit that is no newer than the origin is one that the origin went on from.
   if (next.lasting && (!next.commit || next.commit->generation < next.lasting->generation)) {
@@ -142,9 +145,9 @@ void release_if_overtaken(const Record& before, Record& next) {
   const auto is_overtaken = [&](const std::shared_ptr<const Commit>& aside) {
     return aside && next.commit && next.commit->round >= aside->round;
   };
-  if (is_overtaken(next.set_aside.commit) || next.is_done() || next.launch != before.launch)
-    next.set_aside.commit = nullptr;
-  if (is_overtaken(next.set_aside.lasting) || !next.set_aside.commit)
+  std::erase_if(next.set_aside.commits, is_overtaken);
+  if (next.is_done() || next.launch != before.launch) next.set_aside.commits.clear();
+  if (is_overtaken(next.set_aside.lasting) || next.set_aside.empty())
     next.set_aside.lasting = nullptr;
 }
 

@@ -27,11 +27,15 @@ void SetAsideReplicas::Part::learn_from(const Bytes& index) {
 }
 
 void SetAsideReplicas::on_record(const Record& record) {
-  const std::shared_ptr<const Commit> before = std::exchange(commit_, record.set_aside.commit);
-  if (!commit_ || !before || commit_->generation != before->generation) parts_.clear();
-  if (!commit_) return;
+  is_log_.clear();
+  for (const auto& commit : record.set_aside.commits) {
+    for (const Shard& shard : commit->shards) is_log_[shard.manifest] = false;
+    for (const Shard* log : commit->logs()) is_log_[log->manifest] = true;
+  }
+  std::erase_if(parts_, [&](const auto& entry) { return !is_log_.contains(entry.first); });
+  if (record.set_aside.empty()) return;
   const std::optional<MachineId> self = record.view->find(context_.self.name);
-  for (const Shard* part : commit_->parts()) {
+  for (const Shard* part : record.set_aside.parts()) {
     if (std::ranges::count(part->holders, self) > 0) part_named(part->manifest);
   }
 }
@@ -40,7 +44,7 @@ SetAsideReplicas::Part& SetAsideReplicas::part_named(Hash name) {
   const auto [entry, is_new] = parts_.try_emplace(name);
   Part& part = entry->second;
   if (is_new) {
-    part.is_log = std::ranges::count(commit_->shards, name, &Shard::manifest) == 0;
+    part.is_log = is_log_.at(name);
     part.failed_syncs = replica_manager_.disk().failed_syncs();
     part.add_index(name);
   }
@@ -51,7 +55,7 @@ SetAsideReplicas::Part& SetAsideReplicas::part_named(Hash name) {
 void SetAsideReplicas::on_replicate_requests(const std::vector<ReplicateRequest>& requests) {
   std::map<Hash, std::vector<Address>> sources;
   for (const ReplicateRequest& request : requests) {
-    if (!request.is_set_aside || !commit_) continue;
+    if (!request.is_set_aside || !is_log_.contains(request.manifest)) continue;
     sources[request.manifest] = request.sources;
     Part& part = part_named(request.manifest);
     if (part.transfer) continue;

@@ -57,7 +57,7 @@ class SetAsideReplicas {
 
   NodeContext& context_;
   ReplicaManager& replica_manager_;
-  std::shared_ptr<const Commit> commit_;
+  std::map<Hash, bool> is_log_;  // for each part that is set aside, on whichever machine
   std::map<Hash, Part> parts_;
 };
 

@@ -26,7 +26,7 @@ class Lasting : public Checker {
   };
 
   void on_record(const Record* before, const Record& after) override {
-    if (is_new_lineage(before, after) && !before->start_over && !before->set_aside.commit)
+    if (is_new_lineage(before, after) && !before->start_over && before->set_aside.empty())
       expect_lost(*before);
     if (is_new_lineage(before, after)) copies_.clear();
     if (before != nullptr) follow_copy_set_aside(*before, after);

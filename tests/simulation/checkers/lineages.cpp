@@ -16,6 +16,8 @@ class Lineages : public Checker {
   explicit Lineages(const Truth& truth) : Checker(truth, "lineages") {}
 
  private:
+  using Replicas = std::multimap<const Machine*, std::vector<Hash>>;
+
   void on_note(const NodeProcess& node, Event event, const std::string& /*detail*/) override {
     if (event == Event::pause) paused_at_.try_emplace(node.info.instance, world_.now());
     if (event == Event::unpause) paused_at_.erase(node.info.instance);
@@ -35,10 +37,11 @@ class Lineages : public Checker {
     if (before->holder_signs != after.holder_signs) signed_at_ = world_.now();
     if (is_new_lineage(before, after)) check_origin(*before, after);
     if (before->counters.commits != after.counters.commits) deserted_at_.reset();
-    if (!after.set_aside.commit) replicas_.clear();
-    if (before->set_aside.commit && !is_same(before->set_aside.commit, after.set_aside.commit)) {
+    for (const auto& kept : before->set_aside.commits) {
+      if (after.set_aside.find(kept->generation)) continue;
+      replicas_.erase(kept->generation);
       expect(before->start_over || after.is_done() || after.launch != before->launch ||
-                 (after.commit && after.commit->round >= before->set_aside.commit->round),
+                 (after.commit && after.commit->round >= kept->round),
              "the commit that was set aside is let go before it is overtaken");
     }
   }
@@ -48,7 +51,7 @@ class Lineages : public Checker {
            "a lineage begins, and some blocks keep their work of the last");
     const bool is_from_copy =
         is_same(after.lasting, before.set_aside.lasting) && is_same(after.commit, after.lasting);
-    if (is_from_copy || is_same(after.commit, before.set_aside.commit)) {
+    if (is_from_copy || (after.commit && before.set_aside.find(after.commit->generation))) {
       expect(!before.start_over, "the operator asked for a new start, and got an old commit");
       if (!is_from_copy) check_is_whole(*after.commit);  // lasting.cpp checks a copy
     } else if (!before.start_over) {
@@ -61,7 +64,9 @@ class Lineages : public Checker {
   void check_is_whole(const Commit& commit) const {
     for (const Shard& shard : truth_.shards_of(commit)) {
       for (const Hash blob : truth_.blobs_of(shard)) {
-        const auto had_it = [&](const Machine& one) { return one.disk.kept(blob, set_aside_at_); };
+        const auto had_it = [&](const Machine& one) {
+          return one.disk.kept(blob, set_aside_at_.at(commit.generation));
+        };
         expect(std::ranges::any_of(world_.machines, had_it),
                "a commit is taken up again, though blob {} was gone", describe(blob));
       }
@@ -76,9 +81,10 @@ class Lineages : public Checker {
     const bool can_use_copy = before.lasting && !is_same(before.lasting, before.commit);
     expect(can_use_copy ? is_same(after.commit, before.lasting) : !after.commit,
            "the job goes back to other than the newest commit that is wholly there");
-    expect(after.set_aside.commit || (after.commit && after.commit->round == before.commit->round),
+    const std::shared_ptr<const Commit> kept = after.set_aside.find(before.commit->generation);
+    expect(kept || (after.commit && after.commit->round == before.commit->round),
            "the commit that was given up is not set aside");
-    if (!before.set_aside.commit && after.set_aside.commit) remember_replicas(after);
+    if (kept) remember_replicas(*kept, *after.view);
 
     // A node takes up to 200 ms of a jump of its clock for time that has passed.
     const Duration least_wait =
@@ -139,27 +145,32 @@ class Lineages : public Checker {
   }
 
   // A later lineage may happen to make the same blobs, and is free to delete its own.
-  void remember_replicas(const Record& record) {
-    set_aside_at_ = world_.now();
-    for (const Shard& shard : truth_.shards_of(*record.set_aside.commit)) {
+  void remember_replicas(const Commit& commit, const View& view) {
+    set_aside_at_[commit.generation] = world_.now();
+    for (const Shard& shard : truth_.shards_of(commit)) {
       for (const MachineId holder : shard.holders) {
-        const Machine& machine = world_.machine_named(record.view->member(holder).node.name);
-        replicas_.emplace(&machine, truth_.blobs_of(shard));
+        const Machine& machine = world_.machine_named(view.member(holder).node.name);
+        replicas_[commit.generation].emplace(&machine, truth_.blobs_of(shard));
       }
     }
     forget_damaged_replicas();
   }
 
   void forget_damaged_replicas() {
-    std::erase_if(replicas_, [](const auto& entry) {
+    const auto is_damaged = [](const auto& entry) {
       const Disk& disk = entry.first->disk;
       return disk.unreadable > 0 ||
              !std::ranges::all_of(entry.second, [&](Hash blob) { return disk.keeps(blob); });
-    });
+    };
+    for (auto& [generation, replicas] : replicas_) std::erase_if(replicas, is_damaged);
   }
 
   void on_discard(const Machine& machine, Hash blob) override {
-    for (auto [replica, end] = replicas_.equal_range(&machine); replica != end; ++replica) {
+    for (const auto& [generation, replicas] : replicas_) check_discard(replicas, machine, blob);
+  }
+
+  void check_discard(const Replicas& replicas, const Machine& machine, Hash blob) const {
+    for (auto [replica, end] = replicas.equal_range(&machine); replica != end; ++replica) {
       const auto was_there = [&](Hash one) { return one == blob || machine.disk.keeps(one); };
       expect(std::ranges::count(replica->second, blob) == 0 || machine.disk.unreadable > 0 ||
                  !std::ranges::all_of(replica->second, was_there),
@@ -167,11 +178,11 @@ class Lineages : public Checker {
     }
   }
 
-  std::multimap<const Machine*, std::vector<Hash>> replicas_;  // of the commit that is set aside
-  std::map<NodeInstanceId, Time> paused_at_;                   // by coordinator
+  std::map<Generation, Replicas> replicas_;   // of each commit that is set aside
+  std::map<NodeInstanceId, Time> paused_at_;  // by coordinator
   std::map<std::size_t, Time> could_sign_since_;
   std::optional<Time> signed_at_;
-  Time set_aside_at_{};
+  std::map<Generation, Time> set_aside_at_;
   Time status_at_{};
   std::optional<Time> deserted_at_;  // the last status before a takeover, unless a commit followed
 };

@@ -9,7 +9,7 @@ namespace {
 // Calls `action` once, as the job goes back to its input.
 struct AtRedo : Observer {
   void on_record(const Record* /*before*/, const Record& after) override {
-    if (after.set_aside.commit && action) std::exchange(action, nullptr)();
+    if (!after.set_aside.empty() && action) std::exchange(action, nullptr)();
   }
   Action action;
 };
@@ -52,6 +52,46 @@ TEST(SetAside, AReplicaOutlivesAFailedRead) {
   });
   EXPECT_TRUE(story->record().is_done());
   EXPECT_EQ(story->events["reinstate"], 1);
+}
+
+// Each pair of machines loses power in turn, the second before it has come as far as the first.
+// They boot again once the third pair has gone back to the input: the second, and then the first.
+TEST(SetAside, ASecondLossKeepsBothCommits) {
+  struct : Observer {
+    void replace(std::size_t pair) const {
+      for (const std::size_t i : {2 * pair, 2 * pair + 1}) {
+        world->timeline.after(0s, [this, i] {
+          world->machines[i].lose_power();
+          world->machines[i + 2].boot();
+        });
+      }
+    }
+    void boot(std::size_t pair) const {
+      for (const std::size_t i : {2 * pair, 2 * pair + 1})
+        world->timeline.after(1s, [this, i] { world->machines[i].boot(); });
+    }
+    void on_record(const Record* before, const Record& after) override {
+      const std::uint32_t lineage = after.lineage.number;
+      if (lineage == 1 && is_new_commit(before, after) && after.commit->round == Round(80))
+        replace(1);
+      if (!is_new_lineage(before, after)) return;
+      first_rounds.push_back(after.lineage.first_round.value_or(0));
+      if (lineage == 2 || lineage == 3) boot(3 - lineage);
+    }
+
+    World* world = nullptr;
+    std::vector<std::int64_t> first_rounds;
+  } fleets;
+  Scenario scenario = plain_job(6, 60s);
+  scenario.hardware.spares = 4;
+  scenario.settings.machines = 2;
+  Story story(scenario, 140, [&](Story& story, const Commit&) {
+    fleets.world = &story.world;
+    story.world.add_observer(fleets);
+    fleets.replace(0);
+  });
+  EXPECT_TRUE(story.record().is_done());
+  EXPECT_EQ(fleets.first_rounds, (std::vector<std::int64_t>{0, 0, 80, 140}));
 }
 
 // Two new machines come, and all that are left of the old ones get notice.
