@@ -1,5 +1,7 @@
 #include "jobs/model.hpp"
 
+#include <numeric>
+
 namespace bw::sim {
 namespace {
 
@@ -271,15 +273,17 @@ std::uint32_t extra_rounds(const detail::Plan& plan, const detail::Step& step) {
   return extra;
 }
 
-// A level is a round, and one more gathers or spreads an array. How many that takes beyond 64
-// blocks is the engine's choice, and no part of what the job means.
+// A level is a round, and one more gathers or spreads an array. How many that takes if the
+// schedule spans more than 64 places is the engine's choice, and no part of what the job means.
 std::size_t rounds_in(const detail::Plan& plan, const detail::Merge& merge,
                       const MergeChoice& choice) {
   const std::size_t levels = choice.schedule.size();
   const std::uint32_t blocks = plan.decomposition.block_count();
   if (merge.scan) return 2 * levels;
   if (!merge.array || blocks == 1) return levels;
-  if (blocks > 64) return stages_of(choice, kind_of(merge), blocks).size() - 1;
+  const std::uint64_t span = std::accumulate(choice.schedule.begin(), choice.schedule.end(),
+                                             std::uint64_t{1}, std::multiplies());
+  if (span > 64) return stages_of(choice, kind_of(merge), blocks).size() - 1;
   return levels + (merge.array->keep ? choice.split_levels < levels : choice.split_levels > 0);
 }
 
