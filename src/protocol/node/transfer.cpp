@@ -83,11 +83,16 @@ void Transfer::on_broken(const Address& node) {
 }
 
 void Transfer::tick() {
-  if (!asked_.empty() && context_.now - heard_at_ > timeout()) {
+  if (!asked_.empty() && context_.now - heard_at_ > timeout() && !is_source_sending()) {
     context_.host.note(Event::transfer_timeout, "a machine did not send the blobs asked of it");
     try_next_source();
   }
   ask();
+}
+
+// On a slow link one blob may take any time, and the answer may also be queued behind others.
+bool Transfer::is_source_sending() const {
+  return context_.host.time_since_part_from(source()).value_or(Duration::max()) <= timeout();
 }
 
 // The timeout grows with each failure, so that a very slow source is not asked for the same blobs

@@ -15,6 +15,7 @@
 #include "runtime/machine/event_log.hpp"
 #include "runtime/machine/greeter.hpp"
 #include "runtime/machine/heap.hpp"
+#include "runtime/machine/node_connection.hpp"
 #include "runtime/machine/workers.hpp"
 #include "storage/store/run_mark.hpp"
 #include "storage/store/save_marks.hpp"
@@ -141,12 +142,15 @@ class NodeProcess final : public NodeHost {
       });
       return;
     }
-    std::unique_ptr<Connection>& connection = connections_[{node, lane}];
-    if (!connection) connection = connect(node, lane);
+    std::optional<NodeConnection>& connection = connections_[{node, lane}];
+    if (!connection) connection.emplace(connect(node, lane));
     Frame frame = make_frame(message);
-    if (connection->queued_bytes() > max_queued_bytes(lane, frame.bytes())) return;
-    const bool is_one_of_many = std::holds_alternative<BlobGiven>(message);
-    connection->send(std::move(frame), is_one_of_many ? Flush::batched : Flush::now);
+    if (connection->queued_bytes() <= max_queued_bytes(lane, frame.bytes()))
+      connection->send(message, std::move(frame));
+  }
+
+  std::optional<Duration> time_since_part_from(const Address& node) override {
+    return transport_.time_since_part_from(node_name(node));
   }
 
  private:
@@ -275,7 +279,7 @@ class NodeProcess final : public NodeHost {
   std::unique_ptr<OrphanedStores> orphaned_stores_;
   ProbeSocket probes_;
   TcpTransport transport_;
-  std::map<std::pair<Address, Lane>, std::unique_ptr<Connection>> connections_;
+  std::map<std::pair<Address, Lane>, std::optional<NodeConnection>> connections_;
   std::optional<Greeter> greeter_;
   Workers workers_;
   std::optional<Clock::time_point> leave_at_;

@@ -77,12 +77,22 @@ void TcpTransport::on_open(Socket socket, TlsSession tls) {
   if (caller.attempt < incoming.attempt) return;
   // Otherwise the old connection's last frames could arrive after the new one's first.
   if (incoming.channel) incoming.channel->close();
-  incoming = {caller.attempt, std::make_shared<Channel>(io_)};
+  incoming = {caller.attempt, std::make_shared<Channel>(io_), caller.name};
   const auto on_end = [this, stream = caller.stream](std::string_view) { incoming_.erase(stream); };
-  incoming.channel->open(
-      std::move(socket),
-      {on_body_, on_end, [this](std::size_t bytes) { gauge_.note_arrival(bytes); }},
-      std::move(tls));
+  const auto on_part = [this, stream = caller.stream](std::size_t bytes) {
+    gauge_.note_arrival(bytes);
+    if (const auto found = incoming_.find(stream); found != incoming_.end())
+      found->second.part_came_at = Clock::now();
+  };
+  incoming.channel->open(std::move(socket), {on_body_, on_end, on_part}, std::move(tls));
+}
+
+std::optional<Duration> TcpTransport::time_since_part_from(std::string_view name) const {
+  std::optional<Clock::time_point> latest;
+  for (const auto& [stream, incoming] : incoming_) {
+    if (incoming.caller == name) latest = std::max(latest, incoming.part_came_at);
+  }
+  return latest ? std::optional(Clock::now() - *latest) : std::nullopt;
 }
 
 }  // namespace bw

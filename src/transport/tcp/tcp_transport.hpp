@@ -19,10 +19,15 @@ class TcpTransport final : public Transport {
 
   std::unique_ptr<Connection> connect(const Destination& to, OnBroken on_broken) override;
 
+  // How long ago a part of a large frame last came from the process of that name, if any has.
+  std::optional<Duration> time_since_part_from(std::string_view name) const;
+
  private:
   struct Incoming {
     std::uint64_t attempt = 0;
     std::shared_ptr<Channel> channel;
+    std::string caller{};
+    std::optional<std::chrono::steady_clock::time_point> part_came_at{};
   };
 
   void on_open(Socket socket, TlsSession tls);
