@@ -14,18 +14,20 @@ from .._launching import _node, _notebook, _options, _recipes
 from .._reading import _input
 from .._workers import _forking, _pickling, _state
 from .._writing._outputs import Table
-from . import _fields, _ghosts, _merging, _sources
+from . import _fields, _fold_swap, _ghosts, _merging, _sources
 from ._algorithm_steps import AlgorithmSteps
 from .._fingerprint._arguments import describes_its_steps
 from ._block import Answer, Merged, Outbox, PlanContext, RoutedOutbox, takes_block, with_block
-from .._reading._description import Adjacency
+from .._reading._adjacency import Adjacency
+from .._fingerprint._call_site import call_site
 from .._fingerprint._code import is_analysts_code
 from .._fingerprint._digest import Digest, as_input, digest_of
-from .._fingerprint._orders import Orders
+from .._fingerprint._orders import Orders, own_functions
 from .._reading._dimensions import joined_lessons, names_of
 from .._errors import BadInput, warn
 from ._grid import Grid, Neighbors, Windows, neighbors_named
 from .._reading._job_input import JobInput, LastCheck
+from .._reading._north_fold import Words
 from ._output_steps import OutputSteps
 from .._workers._random import Generators, may_draw
 from ._result import Result, printable
@@ -36,6 +38,7 @@ from .._fingerprint._variables import Variables
 
 T = TypeVar("T")
 Callback = TypeVar("Callback", bound=Callable[..., Any])
+_KEEP_THE_STATE = {"add_to_fingerprint", "every", "merge", "order", "repeat", "repeat_while", "swap_ghosts", "when"}
 
 
 @describes_its_steps
@@ -239,17 +242,26 @@ class Job(StatisticsSteps, OutputSteps, AlgorithmSteps, SlidingSteps):
         self._plan.read(lambda state, lent: new_or(state, call(lent, state)))
         return work
 
-    def swap_ghosts(self, *fields: _fields.Field, neighbors: Neighbors = "all") -> None:
+    def swap_ghosts(self, *fields: _fields.Field, neighbors: Neighbors = "all", fold: Words = None) -> None:
         """One round that fills the ghost cells of arrays, in place, from the blocks that own them.
 
         Each field is the name of an attribute or key of the state, or a function that finds the
         array in it. With none, the state is the array. Its shape starts with `block.ghost_shape`.
         Ghost cells outside the grid are left as they are, and with "faces" so are the corners.
+
+        If x is periodic, and the job's variable has 2-D coordinates that show a north fold, one more round fills the
+        ghosts beyond that. `fold` is as for `bw.map_overlap`. Only the state that `load` made can do without it.
         """
         if not any(self.grid.ghost):
             raise BadInput("the grid has no ghost cells to swap: give bw.Job(..., ghost=1)")
         finders = list(map(self._finder, fields))
-        self._plan.swap_ghosts(_ghosts.ghost_arrays(finders, self.grid), neighbors_named(neighbors))
+        arrays_of = _ghosts.ghost_arrays(finders, self.grid)
+        is_as_loaded = not fields and [name for name, _ in self._calls if name not in _KEEP_THE_STATE] == ["load"]
+        across = _fold_swap.needed(self.grid, self._adjacency(None), fields, fold, self._loaded * is_as_loaded)
+        self._plan.swap_ghosts(arrays_of, neighbors_named(neighbors))
+        if across:
+            self._identity.append(repr(across))
+            _fold_swap.FoldSwap(self.grid, across, neighbors == "all", arrays_of).declare(self._plan)
 
     def exchange(self, links: _engine.Links, send: Callable[..., None],
                  receive: Callable[..., Any]) -> None:
@@ -479,6 +491,11 @@ class Job(StatisticsSteps, OutputSteps, AlgorithmSteps, SlidingSteps):
         rereadable, stamps = job_input.rereadable, job_input.stamps
         loose_values = self._loose_digest(inputs, named, digest, rereadable.paths())
         is_closed, orders = self._is_closed(inputs, digest), self._orders(digest)
+        has_own_code = any(map(is_analysts_code, digest.code))
+        if has_own_code and not _node.options() and _options.is_found_among_others(run_options):
+            lines, turns = call_site(self._left_out)
+            self._plan.call_site(repr((lines, turns)))
+            orders |= turns
         self._generators.find(reachable, self.grid.block_count)  # which draws from them
         if not loose_values and not self._is_rereadable and any(stamps):
             loose_values = (values,)  # without the files' versions, so that the engine can tell a restored one
@@ -492,14 +509,14 @@ class Job(StatisticsSteps, OutputSteps, AlgorithmSteps, SlidingSteps):
             self._last_check.declare(self._plan, self.grid, job_input)
             # The machines of one launch must agree on the orders. On one host, only a resume compares them.
             rest = (_identity.hash_of_code(), job_input.identity, self._identity, _node.options() and orders,
-                    any(map(is_analysts_code, digest.code)) and _circumstances.for_fingerprint(_node.options()))
+                    has_own_code and _circumstances.for_fingerprint(_node.options()))
             identity = repr((values, stamps, rest))
             loose = loose_values and _engine.LooseIdentity(repr((loose_values, rest)), rereadable)
             return self._launch(run_options, identity, loose, times, rereadable, is_closed, job_input, live, finish,
                                 orders)
 
     def _orders(self, digest: Digest) -> dict[str, str]:
-        orders = Orders(self._variables.callbacks, self._left_out)
+        orders = Orders([*self._variables.callbacks, *own_functions(digest.code)], self._left_out)
         if _node.shared_name() and _identity.start_of_client is None:
             orders.refuse_addresses()
         return orders.digests(digest_of) | ({} if _node.options() else _circumstances.variables_set(digest.words()))
