@@ -19,6 +19,6 @@ A smaller budget alone left it at 279 to 310 MB. So a window now counts against 
 Holding the lowest segment back would not do: a finished window keeps its state until the segment is accepted, in case it must be finished again with another carry.
 
 **Test.** `test_sliding_memory.py`, which has a case for each cause. With all fixes the second took 268 to 291 MB of 300, on a machine where other programs shared its libraries' pages.
-It had declared 12 MB for a block, although its join takes 18. It now declares 18, which needs nearly 300 MB to be admitted at all, and so runs under `--memory 330M`.
+For a while we gave that case `--memory 330M`, which was wrong. The rest had [two further causes](a-small-seam-keeps-its-whole-window.md), and the case is as it first was again. It takes about 210 MB.
 
 **Cost.** With less than 2 GB for each worker, a machine runs less far ahead of a slow window. With less than 4 GB in all, it keeps fewer seams, so a death may cause a rollback where it did not. A heartbeat has one more number.

@@ -59,5 +59,5 @@ def test_a_small_seam_does_not_keep_the_rest_of_its_window_until_the_commit(jobs
 
 
 def test_no_more_windows_are_computed_at_a_time_than_their_declared_memory_allows(jobs, script):
-    path = script(SUMS.format(megabytes=66, windows=8, seconds=0.3, kept="cells[:1].copy()"))
+    path = script(SUMS.format(megabytes=50, windows=8, seconds=0.3, kept="cells[:1].copy()"))
     assert_fits(jobs, path, "--processes 4", sum(range(8)))

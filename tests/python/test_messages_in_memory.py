@@ -1,0 +1,53 @@
+"""Messages and the values of merges count against --memory."""
+
+import sys
+
+import pytest
+from footprint import Footprint
+
+EXCHANGE = """
+import operator, time
+import blockwork as bw, numpy as np
+
+def send(cells, outbox, block):
+    time.sleep({delay} if block.id == 0 else 0)
+    for to in outbox.links:
+        outbox.send(to, np.full(1 << 16, block.id))
+
+job = bw.Job(blocks=512)
+job.load(lambda: 0, rereadable=True)
+job.block_memory(16 << 20)
+job.exchange(job.grid.links(lambda id: [(id + 128 * step) % 512 for step in (1, 2, 3)]), send,
+             lambda _, inbox: sum(int(message.sum()) for _, message in inbox))
+total = job.merge(int, operator.add)
+print(job.run().get(total) >> 16)
+"""
+
+SCAN = """
+import operator
+import blockwork as bw, numpy as np
+
+job = bw.Job(blocks=2048)
+job.load(lambda: 0, rereadable=True)
+job.block_memory(16 << 20)
+job.scan(lambda _: np.ones(1 << 15), np.zeros(1 << 15), operator.add, lambda _, before: int(before.sum()))
+total = job.merge(int, operator.add)
+print(job.run().get(total) >> 15)
+"""
+
+
+def assert_fits(jobs, path, answer, machines=1):
+    job = jobs.spawn([sys.executable, path, *f"--machines {machines} --processes 2 --memory 220M --dir job".split()],
+                     jobs.folder / "job")
+    peak = Footprint(job.process, machines).peak_mb()
+    assert (job.wait(), job.stdout) == (0, f"{answer}\n"), job.stderr
+    assert peak <= 220
+
+
+@pytest.mark.parametrize("machines, delay", [(1, 0), (2, 0), (1, 2)], ids=["one machine", "two", "a slow receiver"])
+def test_an_exchange_of_more_than_the_memory_stays_within_it(jobs, script, machines, delay):
+    assert_fits(jobs, script(EXCHANGE.format(delay=delay)), 3 * sum(range(512)), machines)
+
+
+def test_so_does_a_scan_of_large_values(jobs, script):
+    assert_fits(jobs, script(SCAN), sum(range(2048)))
