@@ -12,8 +12,8 @@ _READERS = {"zarr", "netCDF4", "h5py", "h5netcdf"}
 
 
 def given_name(array: Any) -> Hashable:
-    """A DataArray's name, or None if xarray has taken that from its graph, where it may be new in every run."""
-    layers = getattr(getattr(array.variable._data, "dask", None), "layers", ())
+    """An array's name, or None if xarray has taken that from its graph, where it may be new in every run."""
+    layers = getattr(array.__dask_graph__(), "layers", ()) if hasattr(array, "__dask_graph__") else ()
     return None if array.name in layers and re.search(r"-[0-9a-f]{32}$", str(array.name)) else array.name
 
 
