@@ -8,7 +8,7 @@ Group: library. Kind: wrong answer. Rank: 2. State: fixed.
 
 **Cause.** A block's weight counted all cells along a dimension whose length the function had changed. The check of the weights splits a block in two, so it saw nothing if the gaps changed only between blocks. Large maps have a block for each snapshot. A mean of zonal means was wrong in the same way.
 
-**Fix.** Along a whole dimension, the weights are those of the cells whose labels the result has. Each block also checks the weights across its end, wherever the gaps change there. So a mean that is not plain is refused, whatever the blocks.
+**Fix.** If the function has changed the length or the labels of a dimension, nothing says which cells a result stems from. The call is then refused unless the gaps stay put, in which case that does not matter. Our first fix matched the cells by their labels. An independent check then got errors of 1 K from `assign_coords(lon=(lon + 180) % 360)`, where the same labels mean other cells. Each block also checks the weights across its end, wherever the gaps change there. So a mean that is not plain is refused, whatever the blocks.
 
 **Test.** `test_apply_means.py`
 

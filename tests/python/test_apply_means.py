@@ -18,9 +18,7 @@ def mean_by_blocks(function, count):
 
 
 @pytest.mark.parametrize("count", [40, 20, 7])
-@pytest.mark.parametrize("mean", [lambda s: s.sel(lat=slice(20, 40)).mean("time"),
-                                  lambda s: s.sel(lat=slice(40, 60)).mean(["time", "lon"]),
-                                  lambda s: s.sortby("lat", ascending=False).mean("time"), lambda s: s.mean()])
+@pytest.mark.parametrize("mean", [lambda s: s.mean("time"), lambda s: s.mean(["time", "lon"]), lambda s: s.mean()])
 def test_gaps_count_only_where_the_mean_has_them(mean, count):
     xr.testing.assert_allclose(mean_by_blocks(mean, count), mean(with_early_ice()))
 
@@ -30,3 +28,19 @@ def test_gaps_count_only_where_the_mean_has_them(mean, count):
 def test_another_mean_is_refused_although_the_gaps_change_only_between_blocks(mean, count):
     with pytest.raises(bw.BadInput, match="combine a sum and a count"):
         mean_by_blocks(mean, count)
+
+
+@pytest.mark.parametrize("count", [40, 20, 7])
+@pytest.mark.parametrize("change", [lambda s: s.sel(lat=slice(20, 40)), lambda s: s.sortby("lat", ascending=False),
+                                    lambda s: s.assign_coords(lat=-s.lat)], ids=["cut", "sorted", "relabelled"])
+def test_a_function_may_change_a_dimension_only_if_the_gaps_stay_put(change, count):
+    def mean(cells):
+        return change(cells).mean("time")
+
+    with pytest.raises(bw.BadInput, match="relabel lat before the call"):
+        mean_by_blocks(mean, count)
+    arguments = dict(whole="lat", combine="nanmean", blocks={"time": count}, processes=2)
+    sst = with_early_ice()
+    xr.testing.assert_allclose(bw.apply(lambda cells: cells.mean("time"), change(sst), **arguments), mean(sst))
+    with_land = sst.where((sst.lat < 55) & ((sst.lat != 20) | (sst.lon > 0)))
+    xr.testing.assert_allclose(bw.apply(mean, with_land, **arguments), mean(with_land))

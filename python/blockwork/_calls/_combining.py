@@ -4,7 +4,7 @@ import dataclasses
 import functools
 import math
 import operator
-from collections.abc import Callable, Hashable, Iterable, Sequence
+from collections.abc import Callable, Hashable, Sequence
 from typing import Any
 
 import numpy as np
@@ -76,15 +76,18 @@ class Combination:
                 returned.weights[name] = self._weights_of(name, returned, cutout, box)
         return returned
 
-    def _kept_cells(self, returned: Returned, dims: Iterable[Hashable]) -> dict[Hashable, np.ndarray]:
-        """Their positions, along those of these whole dimensions whose labels the result has from the input."""
-        kept = {}
-        for dim in dims:
-            given, own = self._operands.variable_named(dim)[1], returned.variables.get(dim)
-            if given is not None and own is not None and given.dims == own.dims == (dim,):
-                if (labels := given.to_index()).is_unique and own.to_index().isin(labels).all():
-                    kept[dim] = labels.get_indexer(own.to_index())
-        return kept
+    def _has_own_labels(self, returned: Returned, dim: Hashable) -> bool:
+        given, own = self._operands.variable_named(dim)[1], returned.variables.get(dim)
+        return given is not None and own is not None and not given.equals(own)
+
+    def _count_without_places(self, has_value: Any, mean: Any, changed: Hashable) -> int:
+        """Nothing says which cells a result stems from if the function has cut, sorted or relabelled a dimension. That
+        does not matter as long as each cell has a value either always or never."""
+        merged = [dim for dim in self._layout.free if dim in has_value.dims and dim not in mean.dims]
+        if (has_value.any(merged) != has_value.all(merged)).any():
+            raise BadInput(f"the function changes {changed}, so it is unknown which of the field's gaps count in its "
+                           f"mean: select, sort or relabel {changed} before the call, or combine a sum and a count")
+        return math.prod(has_value.sizes[dim] for dim in merged)
 
     def _weights_of(self, name: Hashable, returned: Returned, cutout: Cutout, box: Box) -> np.ndarray:
         """How many cells have a value: in the variable of the same name, or else in all the fields."""
@@ -97,12 +100,16 @@ class Combination:
             key for key, one in sources.items() if set(one.dims) <= set(box)]
         has_value = functools.reduce(operator.and_, (xarray.Variable(dims, cutout.arrays[key][slices_in(
             cutout.box, box, dims)]).notnull() for key in keys for dims in [sources[key].dims]))
-        has_value = has_value.isel(self._kept_cells(returned, set(has_value.dims) & set(mean.dims) - set(free)))
-        dropped = [dim for dim, length in has_value.sizes.items() if mean.sizes.get(dim) != length]
         repeats = math.prod(len(box[dim]) for dim in free if dim not in (*has_value.dims, *mean.dims))
-        counts = has_value.sum(dropped).set_dims(dict(mean.sizes)).values
-        # A function that makes something of no values has taken the absent cells for values.
-        counts = np.where(counts > 0, counts, math.prod(has_value.sizes[dim] for dim in dropped))
+        dropped = [dim for dim in has_value.dims if dim not in mean.dims]
+        counts: Any
+        if changed := [dim for dim, length in has_value.sizes.items() if dim not in (*dropped, *free) and (
+                mean.sizes[dim] != length or self._has_own_labels(returned, dim))]:
+            counts = self._count_without_places(has_value, mean, changed[0])
+        else:
+            counts = has_value.sum(dropped).set_dims(dict(mean.sizes)).values
+            # A function that makes something of no values has taken the absent cells for values.
+            counts = np.where(counts > 0, counts, math.prod(has_value.sizes[dim] for dim in dropped))
         return np.where(np.isnan(mean.values), 0.0, float(repeats) * counts)
 
     def finished(self, part: Returned) -> Returned:
