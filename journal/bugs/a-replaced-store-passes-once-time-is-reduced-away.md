@@ -8,7 +8,7 @@ Group: input. Kind: wrong answer. Rank: 2. State: fixed.
 
 **Cause.** An axis was compared only if the array still had a coordinate for it.
 
-**Fix.** The script's other arrays on that opening, such as its Dataset, are compared in its place. If the script has kept none, nothing in the process remembers the old dates, and the result is xarray's. That is [the limit of any rule on coordinates](a-new-store-with-dates-of-the-scripts-own-is-refused.md).
+**Fix.** The script's other arrays on that opening, such as its Dataset, are compared in its place. If the script has kept none, [the move still passes](a-replaced-store-passes-if-nothing-remembers-its-dates.md).
 
 **Test.** `test_moved_coordinates.py::test_the_dataset_shows_a_move_of_dates_that_have_been_reduced_away`
 

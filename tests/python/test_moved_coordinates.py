@@ -459,3 +459,13 @@ def test_another_calendar_or_a_stacked_axis_is_no_sign_of_a_move(derived):
     forecast(1).assign_coords(x=np.arange(4.)).to_zarr("latest.zarr")
     sst = opened_forecast()
     xr.testing.assert_equal(bw.compute(derived(sst), processes=1), derived(sst))
+
+
+@pytest.mark.known_issue("a-replaced-store-passes-if-nothing-remembers-its-dates")
+def test_a_move_shows_although_no_array_has_the_dates_any_more():
+    forecast(1).to_zarr("latest.zarr")
+    by_day = opened_forecast().groupby("time.day").mean()
+    gc.collect()
+    forecast(2).to_zarr("latest.zarr", mode="w")
+    with contextlib.suppress(bw.BadInput):
+        assert bw.compute(by_day, processes=1).sel(day=1).mean() == 1
