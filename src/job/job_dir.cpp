@@ -13,6 +13,7 @@
 
 #include "core/hash.hpp"
 #include "objects/signed_urls.hpp"
+#include "storage/mounts.hpp"
 #include "storage/permissions.hpp"
 
 template <class T>
@@ -238,7 +239,10 @@ void JobDir::lock(const std::string& group) {
     throw BadInput(refusal);
   }
   struct flock lock = whole_file();
-  if (fcntl(lock_.fd(), F_OFD_SETLK, &lock) != 0 && !lease_instead()) {
+  const bool is_granted = fcntl(lock_.fd(), F_OFD_SETLK, &lock) == 0;
+  const bool is_taken = !is_granted && (errno == EAGAIN || errno == EACCES);
+  const bool needs_lease = !is_granted || storage::has_only_local_locks(lock_.fd());
+  if (is_taken || (needs_lease && !lease_instead())) {
     throw BadInput(fmt::format("a job is still running in {}; see: {}", path_.string(),
                                command_on("status", path_)));
   }
@@ -250,10 +254,9 @@ void JobDir::lock(const std::string& group) {
   fcntl(running_.fd(), F_OFD_SETLK, &lock);
 }
 
-// Takes a lease where the file system has refused a lock. Returns false if another process has the
-// directory.
+// Takes a lease where the file system has no lock that holds on all machines. Returns false if
+// another process has the directory.
 bool JobDir::lease_instead() {
-  if (errno == EAGAIN || errno == EACCES) return false;
   lease_ = storage::Lease::acquire(path_ / "lock");
   if (lease_ || errno == EBUSY) return lease_ != nullptr;
   throw BadInput(fmt::format("cannot lock {}: {}", path_.string(), std::strerror(errno)));

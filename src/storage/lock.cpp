@@ -87,17 +87,6 @@ bool waits_out_holder(const Path& file, Duration expiry) {
   }
 }
 
-// Such locks seem to work, but keep out nobody on another machine. NFS shows `nolock` like this
-// too.
-bool has_only_local_locks(const File& file) {
-  struct stat about {};
-  if (::fstat(file.fd(), &about) != 0) return false;
-  const std::string mount = describe_mount(about.st_dev);
-  return std::ranges::any_of(
-      std::array{",localflock", ",local_lock=all", ",local_lock=posix"},
-      [&](const char* option) { return mount.find(option) != std::string::npos; });
-}
-
 }  // namespace
 
 std::unique_ptr<Lease> Lease::acquire(const Path& path, Duration expiry) {
@@ -159,7 +148,7 @@ Lock::Lock(const Path& path) : path_(path), file_(path, O_RDWR | O_CREAT) {
     }
     std::this_thread::sleep_for(Timeouts::lock_poll);
   }
-  if (has_locks && !has_only_local_locks(file_)) return;
+  if (has_locks && !has_only_local_locks(file_.fd())) return;
   lease_ = Lease::acquire(path);
   if (!lease_) file_ = {};
 }

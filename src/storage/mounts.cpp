@@ -1,8 +1,11 @@
 #include "storage/mounts.hpp"
 
 #include <fmt/format.h>
+#include <sys/stat.h>
 #include <sys/sysmacros.h>
 
+#include <algorithm>
+#include <array>
 #include <fstream>
 
 namespace bw::storage {
@@ -17,6 +20,16 @@ std::string describe_mount(dev_t device) {
       return line.substr(at + separator.size());
   }
   return "";
+}
+
+// Linux shows NFS's `nolock` as a `local_lock` too.
+bool has_only_local_locks(int file) {
+  struct stat about {};
+  if (::fstat(file, &about) != 0) return false;
+  const std::string mount = describe_mount(about.st_dev);
+  return std::ranges::any_of(
+      std::array{",localflock", ",local_lock=all", ",local_lock=posix"},
+      [&](const char* option) { return mount.find(option) != std::string::npos; });
 }
 
 }  // namespace bw::storage

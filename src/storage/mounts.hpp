@@ -10,4 +10,7 @@ namespace bw::storage {
 // "lustre 10.0.0.1@tcp:/work rw,localflock". Empty if it is not listed.
 std::string describe_mount(dev_t device);
 
+// Whether a lock on that open file seems to work, but keeps out nobody on another machine.
+bool has_only_local_locks(int file);
+
 }  // namespace bw::storage

@@ -91,7 +91,7 @@ int fcntl(int file, int command, ...) {
     errno = ENOSYS;
     return -1;
   }
-  if (has("localflock") && command == F_SETLK) return 0;
+  if (has("localflock") && (command == F_SETLK || command == F_OFD_SETLK)) return 0;
   return original(fcntl, "fcntl")(file, command, argument);
 }
 
