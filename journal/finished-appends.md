@@ -24,3 +24,5 @@ An output is a job's own, extended, if its note has the same `root` and went on 
 So a record that was made again to the same bytes, and then extended with other currents, passes too. The finished call then writes nothing, and returns that record's rows.
 
 `blockwork resume` of a lone census still fails there. It asks for that job's catalog, which cannot be given.
+
+An independent check of this change found [three faults in it](bugs/a-resumed-script-reads-a-record-that-is-ahead.md).

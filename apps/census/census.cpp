@@ -315,6 +315,8 @@ class PlannedCensus : public Census {
     return plan_.catalogs(result);
   }
 
+  bool are_outputs_ahead() const override { return appender_.are_outputs_ahead(); }
+
  private:
   CensusConfig configure(const bw::RunOptions& options) const {
     Criteria criteria = request_.criteria;

@@ -40,6 +40,8 @@ class Census {
   // Call it as the job's `finish`. It checks that the catalogs are whole, and adds the notes.
   virtual void finish(bw::Result& result) const = 0;
   virtual std::vector<Catalog> catalogs(const bw::Result& result) const = 0;
+  // Whether the finished job has found its outputs extended by further snapshots.
+  virtual bool are_outputs_ahead() const = 0;
 };
 
 }  // namespace census

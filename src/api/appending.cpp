@@ -21,6 +21,8 @@ std::optional<Bytes> detail::earlier_basis(const RunOptions& options, const std:
                      node->share_with);
 }
 
+bool detail::is_starting_again() { return Handover::from_environment().from_start; }
+
 bool detail::is_in_batch_script() {
   const std::optional<NodeOptions> node = Handover::from_environment().node;
   return node && node->is_slurms;

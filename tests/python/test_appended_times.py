@@ -41,6 +41,18 @@ def test_also_if_a_killed_append_has_changed_the_unit_of_only_some_outputs(jobs,
     record.assert_reaches(5)
 
 
+def test_and_if_only_the_catalogs_rows_have_its_dates(jobs):
+    record = Record(jobs, "nc", shape=(151, 1, 16, 24))
+    record.words = lambda first, end: ["census", *record.files[first:end], "-o eddies.nc"]
+    for day, path in enumerate(record.files):
+        with netCDF4.Dataset(path, "a") as file:
+            units, time = ("days", 18628 + day + day * day % 7 / 8) if day < 150 else ("hours", 18779 * 24 + 1)
+            file["time"].units, file["time"][:] = f"{units} since 1950-01-01", time
+    record.run(0, 150)
+    record.run(1, 151)
+    assert xr.load_dataset(jobs.folder / "eddies.nc", decode_times=False).time.max() == 18779 * 24 + 1
+
+
 def test_and_in_the_full_chunks_of_a_store(tmp_path):
     noise = np.random.default_rng(0).normal(0, .1, (2, 3, 700, 900)).astype("f4")
     times = np.array(["2020-01-01", "2020-01-02", "2020-01-03T01"], "M8[ns]")

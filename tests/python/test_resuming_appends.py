@@ -56,6 +56,29 @@ def test_it_can_be_started_again_too(jobs):
     record.assert_reaches(6)
 
 
+def test_if_it_began_with_an_append_that_is_refused_and_spoils_no_resume(jobs):
+    fail_here(script_for(short_record(jobs), first_appends=True), "--dir", "job")
+    assert blockwork("resume --from-start job").returncode == 2
+    assert printed(jobs, ["resume", "job"]) == "1 2 2 4 5\n"
+
+
+@pytest.mark.parametrize("call", ["bw.compute(cells.sum())", "bw.reduce(cells, 'sum')"])
+@pytest.mark.parametrize("after", [2, 4])
+def test_no_call_reads_an_output_that_is_still_ahead_of_the_script(jobs, call, after):
+    short_record(jobs)
+    failed = fail_here(f"""
+        for end in 2, 4:
+            bw.census([f"day{{day:02}}.nc" for day in range(end)], output="e.csv", labels="l.zarr", append=True)
+            if end == {after}:
+                cells = xr.open_zarr("l.zarr").eddy >= 0
+                print(int({call}))
+        fail_once()
+    """, "--dir", "job")
+    resumed = blockwork("resume job")
+    assert (resumed.returncode, resumed.stdout) == ((2, "") if after == 2 else (0, failed.stdout)), resumed.stderr
+    assert ("has been extended since" in resumed.stderr) == (after == 2)
+
+
 def test_another_record_with_the_same_days_is_not_taken_for_the_scripts_own(jobs):
     record = short_record(jobs)
     fail_here(script_for(record), "--dir", "job")

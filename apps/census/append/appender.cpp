@@ -334,7 +334,13 @@ void Appender::prepare(Outputs& outputs, std::size_t cutoff, const Input& input)
     note.catalog = way_to_catalog(path, paths.catalog);
     if (base_.snapshots > 0) note.root = earlier_.at(path).note->root_or(earlier_.at(path).stamp);
     bw::detail::Succession made{.note = note.text(), .kept = kept};
-    if (is_in_script_) made.is_sequel = std::bind_front(is_sequel, note);
+    if (is_in_script_) {
+      made.is_sequel = [this, note, path](const std::string& edition, const std::string& later) {
+        if (!is_sequel(note, edition, later)) return false;
+        if (Note::parse(later, path).now.snapshots > note.now.snapshots) are_outputs_ahead_ = true;
+        return true;
+      };
+    }
     if (appends_) {
       made.replaced_stamp = earlier_.at(path).stamp;
       Note lasting = note;

@@ -5,6 +5,8 @@
 // Outputs are published one after another, so a job that is killed may leave some ahead of the
 // others. The next goes on from the one that is furthest behind, and cuts the others back to that.
 
+#include <atomic>
+
 #include "census/append/findings.hpp"
 #include "census/append/joining.hpp"
 #include "census/atlas_options.hpp"
@@ -27,6 +29,7 @@ class Appender {
   std::int64_t first_snapshot() const { return base_.snapshots - overlap_; }
   std::string announcement() const;
   void prepare(Outputs& outputs, std::size_t cutoff, const Input& input) const;
+  bool are_outputs_ahead() const { return are_outputs_ahead_; }  // see Census
 
  private:
   struct Earlier {
@@ -67,7 +70,8 @@ class Appender {
   std::string dates_;               // their digest, if they are uneven and all known
   std::string input_;               // its digest, once that is known
   bool has_telling_dates_ = false;  // the files have times, and those are not ignored
-  bool has_skipped_ = false;        // some snapshots of the files
+  mutable std::atomic<bool> are_outputs_ahead_ = false;
+  bool has_skipped_ = false;  // some snapshots of the files
 };
 
 }  // namespace census

@@ -36,6 +36,11 @@ bool is_of_same_record(const EarlierOutput& earlier, const EarlierOutput& now) {
   return earlier.stamp.empty() || root_of(earlier) == root_of(now);
 }
 
+bool is_one_step_on(const EarlierOutput& earlier, const EarlierOutput& now) {
+  return parsed(now.note).value_or(Note()).before.value_or(Extent()).snapshots <=
+         parsed(earlier.note).value_or(Note()).now.snapshots;
+}
+
 }  // namespace
 
 std::vector<std::string> paths_with_notes(const OutputPaths& paths) {
@@ -62,9 +67,13 @@ bw::detail::Basis find_basis(const Findings& now, const std::vector<OutputPaths>
   if (std::ranges::none_of(now, is_appended)) return basis;
   const std::optional<bw::Bytes> kept = bw::detail::earlier_basis(options, basis.topic);
   if (!kept) return basis;
+  const auto first = bw::from_bytes<Findings>(*kept);
+  // A job that starts again could not publish over later appends. With another plan, it is refused
+  // before its saved work is dropped.
+  if (bw::detail::is_starting_again() && !std::ranges::equal(first, now, is_one_step_on))
+    return basis;
   // After --from-start, the program's earlier jobs may have begun another record. A job that found
   // an output missing has begun one itself.
-  const auto first = bw::from_bytes<Findings>(*kept);
   if (std::ranges::count(first, "", &EarlierOutput::stamp) > 0 ||
       std::ranges::equal(first, now, is_of_same_record))
     basis.facts = *kept;

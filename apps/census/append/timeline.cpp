@@ -19,6 +19,11 @@ std::int64_t read_names(const bw::TableReader& catalog, std::int64_t first, std:
   bw::WantedColumn when{date != nullptr ? "date" : "time", &numbers};
   if (date != nullptr && date->type == bw::DataType::text) when.values = &texts;
   catalog.read(first, count, {{"snapshot", &snapshots}, when});
+  if (const bw::Column* const time = catalog.find("time"); date == nullptr && time != nullptr) {
+    const bw::Attributes& about = time->options.attributes;
+    if (about.contains("units") && about.at("units").text != axes.time.units)
+      bw::recount_times(numbers, about.at("units").text, axes.time.units, axes.calendar);
+  }
   for (std::int64_t row = 0; row < count; ++row) {
     if (snapshots[row] >= std::ssize(names) || !names.at(snapshots[row]).empty()) continue;
     std::string& name = names[snapshots[row]];

@@ -43,6 +43,8 @@ void record_own_setting(Output& output, const std::string& name, const std::stri
 // publish the job that this process is about to plan.
 std::optional<Bytes> earlier_basis(const RunOptions& options, const std::string& topic);
 
+bool is_starting_again();  // by --from-start
+
 // Whether `blockwork slurm` runs this process. A script that is requeued gives its commands again.
 bool is_in_batch_script();
 

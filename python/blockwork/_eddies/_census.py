@@ -19,6 +19,7 @@ from .._fingerprint import _identity
 from .._fingerprint._arguments import library_call, present_call
 from .._launching import _node, _options
 from .._plans._job import Job
+from .._reading import _ahead
 from .._reading._datasets import expanded_paths
 from . import _catalogs, _census_input, _census_keywords
 
@@ -81,6 +82,7 @@ def census(files: "str | os.PathLike | Iterable[str | os.PathLike] | xarray.Data
     for file in plan.outputs():
         if all(file.path() != one.path for one in catalogs):  # those are checked as they are read
             LibraryCall._refuse_if_replaced(file, os.fsdecode(file.path()))
+    _ahead.note((os.fsdecode(file.path()) for file in plan.outputs()), plan.are_outputs_ahead())
     table = _catalogs.table_of(catalogs, _census_keywords.cutoffs(own))
     outcome = json.loads(_engine.outcome_as_json(result)) | {"seconds": round(time.monotonic() - began, 3)}
     object.__setattr__(table, "attrs", {name: value for name, value in outcome.items() if name != "catalog"})
