@@ -20,8 +20,8 @@ A job's place in a record is fixed once it comes to publish, and later appends d
 The writer keeps the notes and editions that were found, as the plan's `Basis`, before it seals its drafts. A process looks at the outputs first and for a basis second, so it cannot see the job's work and miss the basis.
 A job that was refused or died sooner keeps none, and plans afresh. The editions must be kept with the notes: old notes with new editions would let a job cut a longer record back.
 
-An output is a job's own, extended, if its note has the same `root` and went on from at least that job's end. The root is a digest of the record's first edition, which a plain census knows from its drafts.
-So a record that was made again to the same bytes, and then extended with other currents, passes too. The finished call then writes nothing, and returns that record's rows.
+An output is a job's own, extended, if its note names one of that job's drafts: as its `root`, which is the record's first edition, or among the last 32. A job that lies further back is refused.
+At first the same root was enough. But a record that was made again to the same bytes, and then extended with other currents, passed too, and the resumed call [returned that record's rows](bugs/a-resumed-append-returns-the-rows-of-another-branch.md).
 
 `blockwork resume` of a lone census still fails there. It asks for that job's catalog, which cannot be given.
 

@@ -8,6 +8,7 @@ from harness import BLOCKWORK, blockwork, words
 from scripts import printed
 from test_census_append import FORMATS, Record, contents
 from test_resuming_series import fail_here, in_the_folder_of_the_jobs, resumed_on_nodes  # noqa: F401
+from test_rival_jobs import remove, reverse_currents
 
 
 def script_for(record, first_appends=False):
@@ -89,6 +90,21 @@ def test_another_record_with_the_same_days_is_not_taken_for_the_scripts_own(jobs
     resumed = blockwork("resume job")
     assert resumed.returncode == 1 and "no longer what this call wrote" in resumed.stderr, resumed.stderr
     assert contents(jobs.folder, record.names) == confirmed
+
+
+def test_nor_is_one_that_has_only_the_same_beginning(jobs):
+    record = short_record(jobs)
+    record.run(0, 2)
+    fail_here(script_for(record).replace("census(0, 2, False), ", "").replace(", census(1, 3), census(0, 5)", ""),
+              "--dir", "job")
+    for name in record.names:
+        remove(Path(name))
+    record.files[2] = shutil.copy(record.files[2], "other.nc")
+    reverse_currents(record, 2)
+    for first, end in (0, 2), (1, 3), (2, 5):
+        record.run(first, end)
+    resumed = blockwork("resume job")
+    assert resumed.returncode == 1 and "no longer what this call wrote" in resumed.stderr, resumed.stderr
 
 
 def test_a_node_appends_nothing_if_nothing_is_new(jobs, start_node):

@@ -332,7 +332,13 @@ void Appender::prepare(Outputs& outputs, std::size_t cutoff, const Input& input)
   note.tracks = outputs.sequel.digest_of_tracks();
   const auto succession = [&](const std::string& path, std::int64_t kept) {
     note.catalog = way_to_catalog(path, paths.catalog);
-    if (base_.snapshots > 0) note.root = earlier_.at(path).note->root_or(earlier_.at(path).stamp);
+    if (base_.snapshots > 0) {
+      const Earlier& earlier = earlier_.at(path);
+      note.root = earlier.note->root_or(earlier.stamp);
+      note.past = earlier.note->past;
+      if (earlier.note->now == base_)
+        note.past.push_back(name_in_past(earlier.stamp));  // unless it is cut back
+    }
     bw::detail::Succession made{.note = note.text(), .kept = kept};
     if (is_in_script_) {
       made.is_sequel = [this, note, path](const std::string& edition, const std::string& later) {
@@ -346,6 +352,7 @@ void Appender::prepare(Outputs& outputs, std::size_t cutoff, const Input& input)
       Note lasting = note;
       // A resume may be given copies of the files.
       lasting.origin = lasting.earlier_origin = lasting.input = lasting.root = "";
+      lasting.past.clear();
       made.note_in_fingerprint = lasting.text();
     }
     return made;

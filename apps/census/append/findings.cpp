@@ -82,8 +82,9 @@ bw::detail::Basis find_basis(const Findings& now, const std::vector<OutputPaths>
 
 bool is_sequel(const Note& own, const std::string& own_edition, const std::string& later) {
   const std::optional<Note> note = parsed(later);
-  return note && !note->root.empty() && note->root == own.root_or(own_edition) &&
-         note->before.value_or(Extent()).snapshots >= own.now.snapshots;
+  if (!note || note->before.value_or(Extent()).snapshots < own.now.snapshots) return false;
+  return note->root == digest_of(own_edition) ||
+         std::ranges::count(note->past, name_in_past(own_edition)) > 0;
 }
 
 }  // namespace census

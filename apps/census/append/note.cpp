@@ -77,7 +77,14 @@ std::string Note::text() const {
   if (!dates.empty()) all["dates"] = dates;
   if (is_in_range) all["in_range"] = true;
   // A CSV in a bucket has room for a note of 1,500 bytes.
-  std::int64_t room = 1480 - std::ssize(without_blanks(all));
+  constexpr std::int64_t max_bytes = 1480;
+  constexpr std::int64_t max_past = 32;
+  for (std::int64_t count = std::min(std::ssize(past), max_past); count > 0; --count) {
+    all["past"] = std::vector(past.end() - count, past.end());
+    if (std::ssize(without_blanks(all)) <= max_bytes) break;
+    all.erase("past");
+  }
+  std::int64_t room = max_bytes - std::ssize(without_blanks(all));
   std::vector<nlohmann::json> last;
   for (auto run = runs.rbegin(); run != runs.rend(); ++run) {
     nlohmann::json one{run->first, run->step, run->count};
@@ -100,6 +107,7 @@ Note Note::parse(const std::string& text, const std::string& path) try {
   note.earlier_origin = all.value("earlier_origin", "");
   note.input = all.value("input", "");
   note.root = all.value("root", "");
+  note.past = all.value("past", note.past);
   note.dates = all.value("dates", "");
   for (const auto& run : all.value("runs", nlohmann::json::array()))
     note.runs.push_back({run.at(0), run.at(1), run.at(2)});
@@ -127,6 +135,8 @@ std::string digest_of(std::span<const std::int64_t> numbers) {
 std::string digest_of(std::string_view text) {
   return digest_of(std::vector<std::int64_t>(text.begin(), text.end()));
 }
+
+std::string name_in_past(const std::string& edition) { return digest_of(edition).substr(0, 8); }
 
 // Coordinates count as floats, since files of one record may store them in either type.
 std::string describe_grid(const Axes& axes) {

@@ -51,9 +51,10 @@ struct Note {
   std::string earlier_origin{};  // only if the job made all outputs again: the one that they had
   std::string input{};           // a digest of the input of the job that wrote it
   std::string root{};            // only if --append has extended it: stands for its first edition
-  std::string dates{};           // a digest of all its dates, if they are known
-  std::vector<Run> runs{};       // the times of the last snapshots; the text has as many as fit
-  bool is_in_range = false;      // whether all values are known to lie within their valid ranges
+  std::vector<std::string> past{};  // likewise its latest earlier editions; see name_in_past()
+  std::string dates{};              // a digest of all its dates, if they are known
+  std::vector<Run> runs{};          // the times of the last snapshots; the text has as many as fit
+  bool is_in_range = false;         // whether all values are known to lie within their valid ranges
 
   // `edition` is the id of the output that has this note.
   std::string root_or(const std::string& edition) const;
@@ -64,6 +65,7 @@ struct Note {
 
 std::string digest_of(std::span<const std::int64_t> numbers);
 std::string digest_of(std::string_view text);
+std::string name_in_past(const std::string& edition);
 std::string describe_grid(const Axes& axes);
 
 [[noreturn]] void refuse_to_append(const std::string& path, const std::string& why);
