@@ -8,6 +8,7 @@ from harness import BLOCKWORK, blockwork, words
 from scripts import printed
 from test_census_append import FORMATS, Record, contents
 from test_resuming_series import fail_here, in_the_folder_of_the_jobs, resumed_on_nodes  # noqa: F401
+from test_rival_jobs import remove, reverse_currents
 
 
 def script_for(record, first_appends=False):
@@ -56,6 +57,29 @@ def test_it_can_be_started_again_too(jobs):
     record.assert_reaches(6)
 
 
+def test_if_it_began_with_an_append_that_is_refused_and_spoils_no_resume(jobs):
+    fail_here(script_for(short_record(jobs), first_appends=True), "--dir", "job")
+    assert blockwork("resume --from-start job").returncode == 2
+    assert printed(jobs, ["resume", "job"]) == "1 2 2 4 5\n"
+
+
+@pytest.mark.parametrize("call", ["bw.compute(cells.sum())", "bw.reduce(cells, 'sum')"])
+@pytest.mark.parametrize("after", [2, 4])
+def test_no_call_reads_an_output_that_is_still_ahead_of_the_script(jobs, call, after):
+    short_record(jobs)
+    failed = fail_here(f"""
+        for end in 2, 4:
+            bw.census([f"day{{day:02}}.nc" for day in range(end)], output="e.csv", labels="l.zarr", append=True)
+            if end == {after}:
+                cells = xr.open_zarr("l.zarr").eddy >= 0
+                print(int({call}))
+        fail_once()
+    """, "--dir", "job")
+    resumed = blockwork("resume job")
+    assert (resumed.returncode, resumed.stdout) == ((2, "") if after == 2 else (0, failed.stdout)), resumed.stderr
+    assert ("has been extended since" in resumed.stderr) == (after == 2)
+
+
 def test_another_record_with_the_same_days_is_not_taken_for_the_scripts_own(jobs):
     record = short_record(jobs)
     fail_here(script_for(record), "--dir", "job")
@@ -66,6 +90,21 @@ def test_another_record_with_the_same_days_is_not_taken_for_the_scripts_own(jobs
     resumed = blockwork("resume job")
     assert resumed.returncode == 1 and "no longer what this call wrote" in resumed.stderr, resumed.stderr
     assert contents(jobs.folder, record.names) == confirmed
+
+
+def test_nor_is_one_that_has_only_the_same_beginning(jobs):
+    record = short_record(jobs)
+    record.run(0, 2)
+    fail_here(script_for(record).replace("census(0, 2, False), ", "").replace(", census(1, 3), census(0, 5)", ""),
+              "--dir", "job")
+    for name in record.names:
+        remove(Path(name))
+    record.files[2] = shutil.copy(record.files[2], "other.nc")
+    reverse_currents(record, 2)
+    for first, end in (0, 2), (1, 3), (2, 5):
+        record.run(first, end)
+    resumed = blockwork("resume job")
+    assert resumed.returncode == 1 and "no longer what this call wrote" in resumed.stderr, resumed.stderr
 
 
 def test_a_node_appends_nothing_if_nothing_is_new(jobs, start_node):
