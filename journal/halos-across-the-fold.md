@@ -19,7 +19,7 @@ None of the rivals was built, so none has a figure.
 | Repeated points inside the array | Halos leave them as stored | Overwriting them with their twins, as the census does, would undo a mask that keeps a sum from counting them twice |
 | Repeated points in a labelling | The engine cuts them out of the runs | `field.where(...)`, as `bw.label` had it, serves neither `bw.open` nor an array in a job's state |
 | `swap_ghosts` | In Python, one more exchange. In C++, `grid_like` refuses | A fold in the engine's `Grid` needs links that are not mutual, and a type for the cells, which that swap sees as bytes |
-| Merge trees, and a `connectivity` above 1 | Refused, with `fold="edge"` as the remedy | They need new borders in two algorithms |
+| Merge trees, and a `connectivity` above 1 in three dimensions | Refused, with `fold="edge"` as the remedy | They need new borders in two algorithms |
 
 ## Wrong guesses
 

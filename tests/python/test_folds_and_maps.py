@@ -177,6 +177,15 @@ def test_a_region_across_the_fold_is_one_however_it_is_given(kind):
         assert bw.label(turned, above=0, **AROUND).cells.tolist() == [2 * places.shape[1]]
 
 
+def test_cells_of_a_map_connect_across_it_through_corners_too():
+    field = xr.zeros_like(arctic("mom"))
+    field[:, -1, [9, COLUMNS - 11]] = 1
+    for connectivity, cells in (1, [1] * 4), (2, [2] * 2):
+        assert bw.label(field, above=0, connectivity=connectivity, track="time", **AROUND).cells.tolist() == cells
+    with pytest.raises(bw.BadInput, match="third dimension"):
+        bw.label(field, above=0, connectivity=2, **AROUND)
+
+
 def test_a_merge_tree_says_that_it_cannot_follow_the_fold():
     field = arctic("mom")[0]
     with pytest.raises(bw.BadInput, match='fold="edge"'):

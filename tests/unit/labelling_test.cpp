@@ -43,10 +43,11 @@ struct Problem {
 };
 
 // The cells that the points around a cell repeat.
-std::vector<Coords> twins_around(const Coords& cell, const Fold& fold) {
+std::vector<Coords> twins_around(const Coords& cell, const Fold& fold, int connectivity) {
   const int x = cell.size() - 1;
   std::vector<Coords> twins;
-  for (const auto [rows, columns] : {std::array{1, 0}, {0, 1}, {0, -1}}) {
+  for (const auto [rows, columns] : {std::array{1, 0}, {0, 1}, {0, -1}, {1, 1}, {1, -1}}) {
+    if (rows + std::abs(columns) > connectivity) continue;
     if (!fold.repeats(cell[x - 1] + rows, cell[x] + columns)) continue;
     Coords& twin = twins.emplace_back(cell);
     twin[x - 1] = fold.row_sum - cell[x - 1] - rows;
@@ -57,7 +58,8 @@ std::vector<Coords> twins_around(const Coords& cell, const Fold& fold) {
 
 std::vector<Coords> neighbors_of(const Coords& cell, const Problem& problem) {
   std::vector<Coords> neighbors;
-  if (problem.options.fold) neighbors = twins_around(cell, *problem.options.fold);
+  if (problem.options.fold)
+    neighbors = twins_around(cell, *problem.options.fold, problem.options.connectivity);
   for_each_index(Coords(std::vector<std::int64_t>(cell.size(), 3)), [&](Coords next) {
     int changes = 0;
     for (int axis = 0; axis < cell.size(); ++axis) {
@@ -296,6 +298,8 @@ TEST(Labelling, ConnectsAcrossAFold) {
       if (fold.repeats(cell[x - 1], cell[x])) problem.kinds[problem.index_of(cell)] = 0;
     });
     expect_flood_fills_answer(problem);
+    problem.options.connectivity = 2;
+    if (x == (problem.options.track_axis ? 2 : 1)) expect_flood_fills_answer(problem);
   }
 }
 

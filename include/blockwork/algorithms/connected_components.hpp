@@ -45,7 +45,7 @@ struct ComponentOptions {
   // coordinate has a hole. Nothing connects across a break, not even through a corner. On the track
   // axis, every track ends before one: gaps_in_time of io/calendar.hpp finds those.
   std::array<std::vector<std::int64_t>, max_axes> breaks{};
-  // Regions also connect across this fold, which needs a connectivity of 1.
+  // Regions also connect across this fold. Unless they lie in maps, it needs a connectivity of 1.
   // Leave the points that it repeats out of your runs, or they are counted twice. bw::label does
   // that itself, and finds the fold in the files of a Variable whose last axis is periodic.
   std::optional<Fold> fold{};

@@ -13,6 +13,9 @@ int x_of(const Settings& settings) {
   return settings.options.fold_axes_among(settings.decomposition.axes())[1];
 }
 
+// How many columns to each side a cell's northern neighbors reach.
+int reach_of(const Settings& settings) { return settings.options.connectivity > 1 ? 1 : 0; }
+
 bool has_row(const Box& box, int y, std::int64_t row) {
   return row >= box.lower[y] && row < box.upper[y];
 }
@@ -29,7 +32,7 @@ class SideBuilder {
     east_ = decomposition.bounds(to).upper[x];
   }
 
-  // `plane` counts the positions along the other axes.
+  // `plane` counts the positions along the other axes, and at each the directions of a step north.
   void add_if_received(std::int64_t plane, std::int64_t column, const LabelRun& run) {
     if (column < west_ || column >= east_) return;
     const auto offset = static_cast<std::uint32_t>(plane * (east_ - west_) + column - west_);
@@ -60,7 +63,8 @@ std::vector<BlockId> blocks_across_fold(BlockId block, const Settings& settings)
   Coords neighbor(std::vector<std::int64_t>(decomposition.axes()));
   neighbor[y] = facing_row(*fold);
   std::vector<BlockId> blocks;
-  for (std::int64_t column = bounds.lower[x]; column < bounds.upper[x];) {
+  for (std::int64_t column = bounds.lower[x] - reach_of(settings);
+       column < bounds.upper[x] + reach_of(settings);) {
     neighbor[x] = fold->twin_column(column);
     const BlockId owner = decomposition.owner(neighbor);
     for (const int axis : {y, x}) position[axis] = decomposition.position(owner)[axis];
@@ -108,9 +112,14 @@ FoldSides find_fold_sides(Runs runs, const RunLayout& layout, BlockId block,
       if (axis == y || axis == x) continue;
       plane = plane * (box.upper[axis] - box.lower[axis]) + cell[axis] - box.lower[axis];
     }
-    if (cell[y] == facing_row(fold)) entry.add_if_received(plane, cell[x], run);
-    if (cell[y] != fold.last_row()) return;
-    for (SideBuilder& exit : exits) exit.add_if_received(plane, fold.twin_column(cell[x]), run);
+    const int reach = reach_of(settings);
+    plane *= 2 * reach + 1;
+    for (int step = -reach; step <= reach; ++step, ++plane) {
+      if (cell[y] == facing_row(fold)) entry.add_if_received(plane, cell[x], run);
+      if (cell[y] != fold.last_row()) continue;
+      for (SideBuilder& exit : exits)
+        exit.add_if_received(plane, fold.twin_column(cell[x] + step), run);
+    }
   };
   layout.for_each_run(runs, [&](std::size_t index, Coords cell) {
     // In a block of one column, runs may lie along y.

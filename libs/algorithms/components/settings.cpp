@@ -11,8 +11,12 @@ void check_fold(const Grid& grid, const Fold& fold, const ComponentOptions& opti
       fold.last_row() >= grid.cells[y] || options.track_axis == x || options.track_axis == y) {
     throw BadInput("the fold does not fit its two axes of the grid");
   }
-  if (options.connectivity != 1)
-    throw BadInput("a fold needs a connectivity of 1: give that, or `fold_is_edge`");
+  for (int axis = 0; options.connectivity > 1 && axis < grid.cells.size(); ++axis) {
+    if (axis == y || axis == x || axis == options.track_axis || grid.cells[axis] == 1) continue;
+    throw BadInput(
+        "regions that also extend along a third axis cross a fold only with a connectivity of 1: "
+        "give that, or `fold_is_edge`");
+  }
 }
 
 void check(const Decomposition& decomposition, const ComponentOptions& options) {

@@ -105,8 +105,10 @@ class LabelStep:
         if track_axis is not None:
             breaks[track_axis] = gaps_along(dated, dims[track_axis], job.grid._dimensions._cells[track_axis])
         across = None if is_edge(fold) else adjacency.fold_on_grid(job.grid, set(range(len(dims))) - {track_axis})
-        if across and connectivity != 1:
-            raise BadInput(f"regions connect across the north fold only with connectivity=1: give that; or {AS_EDGE}")
+        if across and connectivity != 1 and any(length > 1 for axis, length in enumerate(job.grid._dimensions._cells)
+                                                if axis not in (across.y, across.x, track_axis)):
+            raise BadInput("regions that also extend along a third dimension cross the north fold only with "
+                           f"connectivity=1: give that; or {AS_EDGE}")
         job._identity.append(repr(self._names))  # in the order of the measures
         self._step = _engine.LabelStep(job._plan, source, lambda: bounds_for(type_found() if dtype is None else dtype),
                                        list(measured.values()), *settings[2:], breaks, across and across.in_engine,
