@@ -1,5 +1,6 @@
 #include <nanobind/stl/string.h>
 
+#include <blockwork/detail/interrupted.hpp>
 #include <blockwork/detail/passing_error.hpp>
 #include <blockwork/detail/refusals.hpp>
 
@@ -49,6 +50,9 @@ void translate(const std::exception_ptr& thrown, void* /*payload*/) {
                      "a dict is built from a set, sort the set"));
   } catch (const bw::BadInput& error) {
     raise_as("BadInput", error);
+  } catch (const bw::detail::Interrupted& error) {
+    if (PyErr_CheckSignals() != 0) PyErr_Clear();
+    raise_as("JobFailed", error);
   } catch (const bw::JobFailed& error) {
     raise_as("JobFailed", error);
   }

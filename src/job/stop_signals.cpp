@@ -305,6 +305,8 @@ bool StopSignals::is_notice() { return count() > 0 && !is_interrupted; }
 
 bool StopSignals::must_stop() { return count() > 0 && grace_left().count() <= 0; }
 
+void StopSignals::count_interrupt() { count_in(count_from_others, SIGINT); }
+
 void StopSignals::forget() {
   const std::lock_guard lock(handlers_mutex);
   if (on_terminate.users > 0) return;

@@ -37,7 +37,8 @@ class StopSignals {
   static bool is_notice();
   // As count() > 0, except during the grace that a LastWords gives to a notice.
   static bool must_stop();
-  static void forget();  // unless a job is still running
+  static void count_interrupt();  // one that the caller's handler has had
+  static void forget();           // unless a job is still running
 
  private:
   Sigint sigint_;

@@ -217,3 +217,18 @@ signal.signal(signal.SIGINT, signal.default_int_handler)
 os.register_at_fork(before=lambda: signal.raise_signal(signal.SIGINT))
 held("hold")""")
     assert advice_of(start(jobs))
+
+
+def test_ctrl_c_while_a_job_is_published_names_the_command_that_resumes(jobs):
+    write_with_gap(jobs, """
+import signal
+signal.signal(signal.SIGINT, signal.default_int_handler)
+job = bw.Job(blocks=1)
+job.self_contained()
+job.load(lambda: 0)
+job.run(finish=lambda _: pause() or print("end"))""")
+    paused_node(jobs, [launcher := start(jobs)])
+    launcher.process.send_signal(signal.SIGINT)
+    advice = advice_of(launcher)
+    (jobs.folder / "gap").unlink()
+    assert printed(jobs, advice) == "end\n"
