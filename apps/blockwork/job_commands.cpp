@@ -159,7 +159,7 @@ int resume(const Words& words) {
   // orders would be mixed in the answer if they do matter (journal/orders-of-sets.md).
   app.add_flag_callback(
       "--any-order", [] { setenv(bw::any_order_variable, "1", 1); },
-      "your word that the answer does not depend on the order of Python's sets");
+      "your word that what a refusal names, such as a set's order, cannot change the answer");
   parse(app, words);
 
   const bw::JobDir dir = dir_to_resume(path);
@@ -184,7 +184,7 @@ int resume(const Words& words) {
       bw::JobDir(job.first_node ? bw::fs::path(handover.node->dir) : bw::program_dir_of(dir, job)));
   if (handover.node && !handover.node->name.empty())
     handover.ticket = bw::draw_ticket_for(*handover.node, handover.from_start);
-  setenv(bw::hash_seed_variable, job.hash_seed.c_str(), /*replace=*/0);
+  setenv(bw::hash_seed_variable, job.hash_seed.c_str(), /*replace=*/1);
   become_job(handover, job.executable, job.command);
 }
 

@@ -14,13 +14,14 @@ from .._launching import _options
 from .._plans import _sources
 from .._plans._block import Answer
 from .._reading import _input
-from .._writing._attribute_rules import without_storage
+from .._reading._graphs import given_name
+from .._writing._attribute_rules import without_epoch, without_storage
 from ._dataset_call import DatasetCall, as_dask, check_fits_in_script
 from ._folding import FoldedInputs, Folding
 from ._groups import Groups, names_of_groups, names_of_labels
 from ._library import load_xarray
 from ._long_records import sliding_grid
-from ._matching import MAX_DIMS, Fields, without_epoch
+from ._matching import MAX_DIMS, Fields
 from ._other_variables import reduce_in_script
 from ._reduced_output import ReducedOutput
 from ._reduction import Reduction, assembled
@@ -53,7 +54,7 @@ class ReduceCall:
         request.coords = {name: one for name, one in request.coords.items() if name not in grouping}
         taken = set(fields.sizes) - set(request.reduced) | set(request.coords)
         self._variables = {
-            "result" if self._dataset is None and (one.name is None or one.name in taken) else str(one.name): one
+            "result" if self._dataset is None and (given_name(one) is None or one.name in taken) else str(one.name): one
             for one in (fields[name] for name in named) if set(request.sizes_with(one.sizes)) & set(request.reduced)}
         if not self._variables:
             raise BadInput(f"no variable of real numbers has any of the dimensions {request.reduced}")
