@@ -138,6 +138,7 @@ std::optional<timer_t> countdown;  // to end_process()
 std::atomic<bool> is_counting_down = false;
 std::atomic<bool> had_fatal_signal = false;
 std::atomic<bool> ends_if_ignored = false;
+std::atomic<bool> is_ending = false;  // Some thread is in end_process().
 
 void set_farewell(const Farewell& farewell) {
   FixedFarewell& next = farewells.at(1 - farewell_in_force);
@@ -148,6 +149,7 @@ void set_farewell(const Farewell& farewell) {
 }
 
 [[noreturn]] void end_process(int /*signal*/) {
+  is_ending = true;
   const FixedFarewell& farewell = farewells[farewell_in_force];
   farewell.message.write_to(STDERR_FILENO);
   if (has_launch) {
@@ -248,6 +250,7 @@ LastWords::~LastWords() {
   const std::lock_guard lock(handlers_mutex);
   if (!is_first_) return;
   has_launch = false;
+  while (is_ending) pause();  // or this thread would print a second outcome
   grace_of_notice = time_to_exit = std::chrono::nanoseconds();
   stop_countdown();
   if (StopSignals::count() == 0) take_back_last_words();
