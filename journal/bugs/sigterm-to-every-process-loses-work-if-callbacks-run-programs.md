@@ -13,6 +13,8 @@ Otherwise the worker cannot save. A program that handles SIGTERM may exit with 0
 Left to try: keep a copy of each state from before its last callbacks, and commit an earlier round than the one that has begun. That is a change of the protocol.
 Two cheaper ways were considered, and not built. Copying states only once a worker has had a child comes too late for the first callback that starts one, which may have changed its state by then; so every job would pay for a copy before every callback.
 A process group of their own would spare the programs from `timeout`, but not from Slurm, which goes by control group, and would hide them from Ctrl-Z.
+Nor can a worker undo only the callback that the signal has struck, and call it again. The program may have had the signal first, so an earlier callback may be the spoiled one, and its messages have left by then.
+The job would need a consistent copy of all blocks that is older than the signal, and that is what a commit is. So this stays open, and costs at most the work since the last commit.
 
 **To avoid it.** Signal only the launcher, as `timeout --foreground` does. Under Slurm, keep the `--signal` line of `examples/job.sbatch`.
 

@@ -106,6 +106,43 @@ def test_a_variable_that_runs_the_other_way_is_refused_only_if_it_is_read(run, r
         assert run(job).get(total) == SST.sum() + 3 * 6 * 23
 
 
+@pytest.mark.parametrize("is_north_read", [False, True])
+@pytest.mark.parametrize("check", [False, True])
+def test_either_of_two_variables_that_run_opposite_ways_may_be_the_one_that_is_read(run, is_north_read, check):
+    north = SST.assign_coords(lat=np.arange(12))
+    south = north.sortby("lat", ascending=False)
+    job = sliding_job()
+    with job.slide():
+        job.each(lambda cells, block: block.read(north if is_north_read else south).sum())
+    job.join_windows(int, sum)
+    total = job.scan_windows(int, 0, operator.add, lambda own, before: own + before)
+    assert run(job, check=check).get(total) == SST.sum()
+
+
+@pytest.mark.parametrize("last_step", ["slide", "join", "scan", "write"])
+def test_two_workers_may_not_each_read_one_of_them(run, tmp_path, last_step):
+    north = xr.DataArray(np.arange(8.).reshape(2, 4), dims=("time", "lat"), coords=dict(lat=np.arange(4)))
+    south = north.sortby("lat", ascending=False)
+
+    def read(_, block):
+        (tmp_path / f"reader-{os.getpid()}").touch()
+        wait_until(lambda: len(list(tmp_path.glob("reader-*"))) > 1 or last_step == "write", "the other worker")
+        return dict(first=[block.read(south if block.window else north)[0, 0]])
+
+    job = bw.Job(cells=(2, 4), blocks=(2, 1), dims=north.dims, windows=bw.Windows("time"))
+    job.load(lambda: {}, rereadable=True)
+    with job.slide():
+        job.each(dict if last_step == "write" else read)
+    if last_step != "slide":
+        job.join_windows(len, sum)
+    if last_step == "scan":
+        job.scan_windows(int, 0, operator.add)
+    if last_step == "write":
+        job.write_windows(bw.Table(tmp_path / "first.csv", dict(first="f8")), read)
+    with pytest.raises((bw.BadInput, bw.JobFailed), match="different orders"):
+        run(job, machines=2, processes=1)
+
+
 def test_seeds_differ_by_window_and_not_by_team(run):
     def seeds(**hints):
         job = bw.Job(blocks=(5, 2), windows=bw.Windows())

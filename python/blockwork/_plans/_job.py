@@ -80,6 +80,8 @@ class Job(StatisticsSteps, OutputSteps, AlgorithmSteps, SlidingSteps):
         self._open_scopes: list[tuple[str, int]] = []  # the loops and conditions, with their counts or periods
         self._unused_scopes = 0
         self._compares_dimensions = False
+        self._scans_windows = False
+        self._after_scan = []
         self._last_check = LastCheck()
 
     @classmethod
@@ -569,9 +571,10 @@ class Job(StatisticsSteps, OutputSteps, AlgorithmSteps, SlidingSteps):
         """Each worker learns the order of the axes, and of their coordinates, from the first variable that it reads."""
         dimensions = self.grid._dimensions
         if not self._compares_dimensions and dimensions.workers_may_disagree(reachable):
-            if self._plan.slides():  # it has no last step
-                return dimensions.learn_beforehand(reachable)
+            dimensions.learn_beforehand(self._reachable_after_scan())
             self._compares_dimensions = True
+            if self._plan.slides():  # it has no last step
+                return self._compare_dimensions_in_scan()
             self._plan.name_steps("check dimensions")
             self._plan.merge(lambda state, lent: dimensions.lessons(), joined_lessons, _merging.hints(()))
 

@@ -5,6 +5,8 @@ import operator
 from collections.abc import Callable, Iterable
 from typing import Any, TypeVar
 
+from .._fingerprint._variables import Variables
+from .._reading._dimensions import joined_lessons
 from .._workers import _pickling
 from .._writing import _outputs
 from . import _merging
@@ -23,6 +25,8 @@ class SlidingSteps:
     grid: Grid
     _plan: Any
     _open_scopes: list
+    _scans_windows: bool
+    _after_scan: list[Callable]  # the callbacks that run once a window's carry is known
     _scope: Callable[..., contextlib.AbstractContextManager[None]]
     _seeded: Callable[[Callable, int], Callable]
     _combiner: Callable[[Callable], Callable]
@@ -99,6 +103,8 @@ class SlidingSteps:
         self._check_joined("scan_windows")
         valuer = _merging.tagging(self._seeded(value_of, 1))
         tell = None if receive is None else self._seeded(receive, 2)
+        self._scans_windows = True
+        self._after_scan += [] if receive is None else [receive]
         return Merged(self.grid, self._plan.scan_windows(
             valuer, _pickling.Tagged(initial, 0, 0), self._combiner(combine),
             None if tell is None else lambda joined, before, lent: new_or(joined, tell(lent, joined, before.value))))
@@ -110,8 +116,18 @@ class SlidingSteps:
         """
         self._check_joined("write_windows")
         call = self._seeded(rows_of, 1)
+        self._after_scan.append(rows_of)
         self._plan.write_windows(table._file, lambda joined, lent: table._arrays(call(lent, joined)))
         return rows_of
+
+    def _reachable_after_scan(self) -> list[Any]:
+        """What a worker learned from these would come too late for the scan to compare it."""
+        variables = Variables(self.grid)
+        variables.callbacks += self._after_scan
+        return variables.reachable()
+
+    def _compare_dimensions_in_scan(self) -> None:
+        self._plan.scan_lessons(self._scans_windows, self.grid._dimensions.lessons, joined_lessons, _pickling.Taught)
 
     def _check_joined(self, step: str) -> None:
         if not self._plan.has_joined_windows():

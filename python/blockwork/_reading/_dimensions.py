@@ -263,11 +263,12 @@ class Dimensions:
 
     def learn_beforehand(self, reachable: Iterable[Any]) -> None:
         """Leaves workers nothing to learn from these variables, and so nothing to disagree about."""
-        if not self.declared:
+        variables = list(self._variables_on_grid(reachable))
+        if variables and not self.declared:
             raise BadInput("the job's variables have their dimensions or coordinates in different orders: name the "
                            "grid's axes, as in bw.Job(..., dims=('y', 'x'))")
         known = set(self._labelled)
-        for variable in self._variables_on_grid(reachable):
+        for variable in variables:
             with contextlib.suppress(ValueError):  # It is raised again if a callback does read this variable.
                 self.match(variable)
         self._presumed |= self._labelled.keys() - known

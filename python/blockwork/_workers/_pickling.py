@@ -366,7 +366,15 @@ class Tagged(NamedTuple):
     last_seed: int
 
 
+class Taught(NamedTuple):
+    """A value in the scan of a job that slides, with what its workers have learned about the grid's dimensions."""
+
+    tagged: Tagged | None
+    lessons: tuple[dict, dict]
+
+
 def untagged(value: Any) -> Any:
+    value = value.tagged if type(value) is Taught else value
     return value.value if type(value) is Tagged else value
 
 
