@@ -25,6 +25,7 @@ None of the rivals was built, so none has a figure.
 
 - The algorithms were first linked with `libs/grids`. That changes users' link lines, and `grid_like` could still not ask. So the code that finds seams and folds moved to `libs/io/maps/`.
 - A field whose y and x are not its last dimensions was at first refused by `label`. But xarray orders `mask * sst` so, and the labelling now takes the fold's axes.
+- `swap_ghosts` first gave every array the fold of the job's first variable. An independent check swapped `u` and `v` together, and got plausible wrong ghosts for `v`. A job whose variables disagree must now say with `like` where the arrays lie.
 - A hole beside the outermost rows was thought to have no fix, since HYCOM has the same numbers. Both kinds of file are right if those rows are land.
 
 ## What was checked

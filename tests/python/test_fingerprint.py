@@ -570,7 +570,7 @@ ARGUMENTS = {
     bw.Job.load: dict(source=CUBES, rereadable=(True, False)),
     bw.Job.each: dict(work=CALLBACKS),
     bw.Job.read: dict(work=CALLBACKS),
-    bw.Job.swap_ghosts: dict(fields=(["a"], ["b"]), neighbors=("all", "faces"), fold=AS_EDGE),
+    bw.Job.swap_ghosts: dict(fields=(["a"], ["b"]), neighbors=("all", "faces"), fold=AS_EDGE, like=(None, CUBE)),
     bw.Job.exchange: dict(EXCHANGE, links=LINKS),
     bw.Job.exchange_until_quiet: dict(EXCHANGE, links=LINKS),
     bw.Job.redistribute: dict(EXCHANGE, ways=(2, 4)),

@@ -120,6 +120,20 @@ def test_a_job_has_the_fold_of_a_variable_that_its_callback_reads():
     assert_close(bw.open("out.zarr", "result").values, truth("mom", "t"))
 
 
+def test_a_job_on_a_c_grid_must_say_where_each_array_lies():
+    u, v = arctic("mom", "u"), arctic("mom", "v")
+    job = bw.Job.like(u, ghost={"y": DEPTH, "x": DEPTH}, **AROUND)
+    job.load(lambda block: dict(u=block.read(u), v=block.read(v)))
+    for declare in lambda: job.swap_ghosts("u", "v", fold="vector"), lambda: job.label("v", above=0):
+        with pytest.raises(bw.BadInput, match="lie on different points"):
+            declare()
+    for field in u, v:
+        job.swap_ghosts(field.name, fold="vector", like=field)
+    job.write_field("out.zarr", result=lambda state, block: stencil(state["u"], state["v"])[block.interior])
+    job.run()
+    assert_close(bw.open("out.zarr", "result").values, truth("mom", "uv"))
+
+
 def test_the_coordinates_of_a_block_go_on_too():
     def slope(sea):
         return (sea.t * sea.lat).differentiate("y")

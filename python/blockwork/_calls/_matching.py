@@ -201,7 +201,7 @@ class Fields(Mapping[str, Any]):
 
     @functools.cached_property
     def adjacency(self) -> Adjacency:
-        return Adjacency(self.values())
+        return Adjacency(self.values(), next(iter(self.values())))
 
     @property
     def coords(self) -> dict[Hashable, Any]:

@@ -30,8 +30,8 @@ class AlgorithmSteps:
     def _adjacency(self, cells: Any) -> Adjacency:
         known = self.grid._dimensions
         others = known._variables_on_grid([*self._loaded, *self._inputs, *self._variables.values()])
-        return Adjacency(one for one in (cells, *known.with_coordinates(), *others)
-                         if names_of(one) and known.spans(one))
+        return Adjacency((one for one in (cells, *known.with_coordinates(), *others)
+                          if names_of(one) and known.spans(one)), cells)
 
     def label(self, cells: Any = None, above: float | None = None, below: float | None = None, *,
               connectivity: int = 1, min_cells: int = 1, measure: Mapping[str, Any] | None = None,

@@ -25,7 +25,9 @@ def needed(grid: Grid, adjacency: Adjacency, fields: Sequence[Any], given: Words
         return []
     words = words_for(given, fields or [None])
     adjacency.refuse_idle_words(words, bool(grid._periodic_axes))
-    if (fold := adjacency.fold_on_grid(grid, [axis for axis, width in enumerate(grid.ghost) if width])) is None:
+    fold = adjacency.fold_on_grid(grid, [axis for axis, width in enumerate(grid.ghost) if width],
+                                  'swap each by itself, as in swap_ghosts("v", fold="vector", like=v)')
+    if fold is None:
         return []
     if grid.windows and grid.axis_numbers([grid.windows.axis]) == grid.axis_numbers([fold.x]):
         raise BadInput(f"ghosts across the north fold lie in other windows: take those along time; or {AS_EDGE}")

@@ -244,7 +244,8 @@ class Job(StatisticsSteps, OutputSteps, AlgorithmSteps, SlidingSteps):
         self._plan.read(lambda state, lent: new_or(state, call(lent, state)))
         return work
 
-    def swap_ghosts(self, *fields: _fields.Field, neighbors: Neighbors = "all", fold: Words = None) -> None:
+    def swap_ghosts(self, *fields: _fields.Field, neighbors: Neighbors = "all", fold: Words = None,
+                    like: Any = None) -> None:
         """One round that fills the ghost cells of arrays, in place, from the blocks that own them.
 
         Each field is the name of an attribute or key of the state, or a function that finds the
@@ -253,13 +254,16 @@ class Job(StatisticsSteps, OutputSteps, AlgorithmSteps, SlidingSteps):
 
         If x is periodic, and the job's variable has 2-D coordinates that show a north fold, one more round fills the
         ghosts beyond that. `fold` is as for `bw.map_overlap`. Only the state that `load` made can do without it.
+        If the job has variables on different points, as on a C-grid, `like` is one on the points of these arrays.
         """
         if not any(self.grid.ghost):
             raise BadInput("the grid has no ghost cells to swap: give bw.Job(..., ghost=1)")
         finders = list(map(self._finder, fields))
         arrays_of = _ghosts.ghost_arrays(finders, self.grid)
         is_as_loaded = not fields and [name for name, _ in self._calls if name not in _KEEP_THE_STATE] == ["load"]
-        across = _fold_swap.needed(self.grid, self._adjacency(None), fields, fold, self._loaded * is_as_loaded)
+        loaded = self._loaded * is_as_loaded
+        adjacency = self._adjacency(next(iter(loaded), None) if like is None else like)
+        across = _fold_swap.needed(self.grid, adjacency, fields, fold, loaded)
         self._plan.swap_ghosts(arrays_of, neighbors_named(neighbors))
         if across:
             self._identity.append(repr(across))

@@ -11,11 +11,15 @@ from .._errors import BadInput
 from ._north_fold import AS_EDGE, FOR_EACH, Fold, Words, is_edge, is_stated_scalar, sign_is_unknown, words_for
 from ._planes import Plane, planes_of
 
+_DROP_OTHERS = "call .reset_coords(drop=True) on those that are not on the points of this step's cells"
+
 
 class Adjacency:
     """Which cells of some matching fields lie next to each other. Each axis is that of the first that locates it."""
 
-    def __init__(self, fields: Iterable[Any]) -> None:
+    def __init__(self, fields: Iterable[Any], own: Any = None) -> None:
+        """`own` is the one whose cells a step works on, if that is known."""
+        self._own = own
         self.axes: dict[Hashable, Axis] = {}
         self._fields = list(fields)
         self._known_planes: dict[Hashable, Plane] = {}
@@ -128,11 +132,19 @@ class Adjacency:
         _refuse_repeated_columns(plane, x)
         return Fold(y, x, plane.sizes[y], plane.sizes[x], fold.row_sum, fold.column_sum, fold)
 
-    def fold_on_grid(self, grid: Any, reaching: Collection[int]) -> Fold | None:
-        """That of the first field that has maps, at the end of one of those axes of a job's grid. Its y and x are the
-        numbers of axes."""
-        if not grid._periodic_axes or (located := next(filter(self._planes_of, self._fields), None)) is None:
-            return None
+    def fold_on_grid(self, grid: Any, reaching: Collection[int], remedy: str = _DROP_OTHERS) -> Fold | None:
+        """That at the end of one of those axes of a job's grid. Its y and x are the numbers of axes.
+
+        The cells of a step that have no maps of their own may lie on the points of any field, so those must agree.
+        """
+        fields = [self._own] if self._planes_of(self._own) else self._fields
+        located = filter(self._planes_of, fields if grid._periodic_axes else ())
+        if len(folds := {self._fold_by_axes(grid, one, reaching) for one in located}) > 1:
+            raise BadInput("the job's variables lie on different points, as u and v of a C-grid do, and those cross "
+                           f"the north fold differently: {remedy}; or {AS_EDGE}")
+        return next(iter(folds), None)
+
+    def _fold_by_axes(self, grid: Any, located: Any, reaching: Collection[int]) -> Fold | None:
         known = grid._dimensions
         by_position = enumerate(known._names_on_grid(located) if known.spans(located) else ())
         axis_of = {dim: axis for axis, dim in by_position} | known.axis_of

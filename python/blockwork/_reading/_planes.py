@@ -55,7 +55,7 @@ class Plane:
 def planes_of(field: Any) -> list[Plane]:
     """One for each pair of maps that may be the field's own. It reads none of their cells."""
     if isinstance(field, Variable):
-        return [Plane((x.name(), y.name()), [Variable(one, dims) for one in (x, y)], object())
+        return [Plane((x.name(), y.name()), [Variable(one, dims) for one in (x, y)], (id(field), x.name()))
                 for x, y, dims in _engine.maps_in_file_of(field._raw)]
     coords = getattr(getattr(field, "coords", None), "variables", {})
     maps = {}
