@@ -206,6 +206,8 @@ Eddies Catalog::read(std::int64_t first, std::int64_t count, Word after) const {
   }
   table_.read(first, count, wanted);
   for (auto& [place, values] : reals) {
+    // xarray stores NaT as the least int64, with no attribute that says so.
+    if (place == at_time) std::ranges::replace(values, -0x1p63, NAN);
     eddies[place].resize(count);
     std::ranges::transform(std::exchange(values, {}), eddies[place].begin(),
                            [](double value) { return word(value); });

@@ -8,7 +8,7 @@ Group: output. Kind: wrong answer. Rank: 3. State: fixed.
 
 **Cause.** Tables did not go through the checks of fields, and those checks lacked these cases.
 
-**Fix.** Tables and `write_field` share one check. A table's dates have a `_FillValue`. A mask, and any result of `map_overlap`, loses units that name an epoch. Those large integers are refused.
+**Fix.** Tables and `write_field` share one check. A table's dates have a `_FillValue`. A mask loses units that name an epoch. Those large integers are refused.
 
 **Test.** The four tests from `test_a_mask_of_undecoded_dates_is_not_read_as_dates` on, in `test_encodings.py`.
 

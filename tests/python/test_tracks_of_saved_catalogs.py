@@ -50,6 +50,12 @@ def test_an_atlas_has_metres_whatever_the_catalog_has():
         bw.tracks("other.nc", "atlas.nc", format="py-eddy-tracker", processes=1)
 
 
+def test_a_track_with_a_missing_time_has_no_speed():
+    catalog = xr.load_dataset(write_catalog("eddies.nc"))
+    catalog.assign(time=catalog.time.where(catalog.snapshot > 0)).drop_encoding().to_netcdf("again.nc")
+    assert np.isnan(bw.tracks("again.nc", "tracks.nc", processes=1).mean_speed.values).tolist() == [True]
+
+
 def test_ids_may_have_become_real_numbers():
     catalog = xr.load_dataset(write_catalog("eddies.nc"))
     catalog.where(catalog.cells > 1, drop=True).to_netcdf("again.nc")

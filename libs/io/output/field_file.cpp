@@ -210,6 +210,11 @@ DatasetDescription FieldFile::describe(std::span<const CellLayout> layouts) cons
   DatasetDescription dataset{attributes_, {}};
   for (std::size_t i = 0; i < variables_.size(); ++i) {
     Attributes attributes = variables_[i].attributes;
+    // Only now is the type known. Readers would take a mask that has the units of dates for dates.
+    std::erase_if(attributes, [&](const auto& one) {
+      return layouts[i].type.kind == ElementType::Kind::boolean && one.first == "units" &&
+             one.second.text.find("since") != std::string::npos;
+    });
     if (const Variable& shaped = variables_[i]; !is_on_grid()) {
       dataset.arrays.push_back({shaped.name, shaped.dimensions,
                                 shape_along(shaped.dimensions, shaped.name), layouts[i].type,

@@ -15,7 +15,6 @@ from .._launching import _options
 from .._plans import _fields, _sources
 from .._reading import _input
 from .._writing import _outputs
-from .._writing._attribute_rules import without_epoch
 from .._writing._stored_numbers import refuse_default_fill
 from . import _depth_check, _pieces
 from .._fingerprint._arguments import library_call
@@ -210,7 +209,7 @@ def map_overlap(func: Callable[..., np.ndarray], *fields: "xarray.DataArray", de
         refuse_default_fill("the result", result, {}, os.fspath(output))
         return [], [_outputs.cells_for_engine(result, has_ghosts=False)]
 
-    file = call.output(output, "result", without_epoch(inputs.attrs))
+    file = call.output(output, "result")
     if blocks:
         file.keep_axes_whole()
     if hints:
