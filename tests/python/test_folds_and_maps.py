@@ -222,3 +222,14 @@ def test_a_box_that_was_cut_by_its_maps_is_joined_at_the_seam_and_not_at_the_hol
     assert_close(east, ((box.lon + 3) % 360).where(box.lon != 27))
     with pytest.raises(bw.BadInput, match=r"hole before its cell 10.*roll\(x=-10"):
         bw.apply(abs, box, depth=1)
+
+
+def test_the_jump_of_one_drifter_is_no_hole():
+    lon, lat = np.meshgrid(np.arange(40.), np.arange(64.))
+    lon[32, 30:] += 20
+    lon[np.setdiff1d(range(64), [3, 32, 41]), 20:] = np.nan
+    dims = "trajectory", "obs"
+    field = xr.DataArray(np.isfinite(lon), {"lon": (dims, lon, EAST), "lat": (dims, lat, NORTH)}, dims)
+    assert len(bw.label(field, processes=1)) == 1
+    field.lon[[3, 41], 30:] += 20
+    assert len(bw.label(field, processes=1)) == 4

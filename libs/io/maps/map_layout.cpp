@@ -11,11 +11,11 @@ namespace {
 constexpr int deciding_lines = 3;
 constexpr int no_hole = -1;
 
-// The distance of each cell from the one before, along a row (axis 1) or a column (axis 0) that
-// lies so many sixteenths into the grid. It is NaN where a position is missing.
-std::vector<double> steps_in_line(const Coordinates2D& points, int axis, int sixteenths) {
+// The distance of each cell from the one before, along the row (axis 1) or the column (axis 0) of
+// that number. It is NaN where a position is missing.
+std::vector<double> steps_in_line(const Coordinates2D& points, int axis, std::int64_t number) {
   Box line{{0, 0}, {points.rows, points.columns}};
-  line.lower[1 - axis] = sixteenths * line.upper[1 - axis] / 16;
+  line.lower[1 - axis] = number;
   line.upper[1 - axis] = line.lower[1 - axis] + 1;
   const std::vector<Position> p = points.positions(line);
   std::vector<double> steps(p.size(), NAN);
@@ -42,21 +42,45 @@ void add_votes(std::span<const double> steps, std::vector<int>& votes) {
   }
 }
 
+// For a step that few of the sampled lines know. It asks the first, the middle and the last of all
+// that do, so that the jump of one line, as of one drifter among many, makes no hole.
+bool is_confirmed(const Coordinates2D& points, int axis, std::int64_t cell) {
+  Box across{{0, 0}, {points.rows, points.columns}};
+  std::vector<int> votes(across.upper[axis]);
+  const auto positions_at = [&](std::int64_t at) {
+    across.lower[axis] = at;
+    across.upper[axis] = at + 1;
+    return points.positions(across);
+  };
+  const std::vector<Position> before = positions_at(cell - 1);
+  const std::vector<Position> after = positions_at(cell);
+  std::vector<std::int64_t> known;
+  for (std::int64_t line = 0; line < std::ssize(after); ++line) {
+    if (!std::isnan(before[line][0] + after[line][0])) known.push_back(line);
+  }
+  if (std::ssize(known) < deciding_lines) return false;
+  for (const std::int64_t line : {known.front(), known[known.size() / 2], known.back()})
+    add_votes(steps_in_line(points, axis, line), votes);
+  return votes[cell] == deciding_lines;
+}
+
 }  // namespace
 
 std::vector<std::int64_t> holes_along(const Coordinates2D& points, int axis) {
   std::vector<int> votes(axis == 0 ? points.rows : points.columns);
   votes.at(0) = no_hole;
+  const std::int64_t width = axis == 0 ? points.columns : points.rows;
   int lines = 0;
   for (const int sixteenths : {8, 4, 12, 2, 14, 6, 10, 1, 15, 3, 13, 5, 11, 7, 9}) {
-    add_votes(steps_in_line(points, axis, sixteenths), votes);
+    add_votes(steps_in_line(points, axis, sixteenths * width / 16), votes);
     // Reading a column is slow, so no more are read for rows that three of them lack.
     const int least = axis == 0 && ++lines >= deciding_lines ? 1 : 0;
     if (std::ranges::none_of(votes, [&](int n) { return n >= least && n < deciding_lines; })) break;
   }
   std::vector<std::int64_t> holes;
   for (std::int64_t cell = 0; cell < std::ssize(votes); ++cell) {
-    if (votes[cell] > 0) holes.push_back(cell);
+    if (votes[cell] == deciding_lines || (votes[cell] > 0 && is_confirmed(points, axis, cell)))
+      holes.push_back(cell);
   }
   return holes;
 }
