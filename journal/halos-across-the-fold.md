@@ -19,12 +19,13 @@ None of the rivals was built, so none has a figure.
 | Repeated points inside the array | Halos leave them as stored | Overwriting them with their twins, as the census does, would undo a mask that keeps a sum from counting them twice |
 | Repeated points in a labelling | The engine cuts them out of the runs | `field.where(...)`, as `bw.label` had it, serves neither `bw.open` nor an array in a job's state |
 | `swap_ghosts` | In Python, one more exchange. In C++, `grid_like` refuses | A fold in the engine's `Grid` needs links that are not mutual, and a type for the cells, which that swap sees as bytes |
-| Merge trees, and a `connectivity` above 1 | Refused, with `fold="edge"` as the remedy | They need new borders in two algorithms |
+| Merge trees, and a `connectivity` above 1 in three dimensions | Refused, with `fold="edge"` as the remedy | They need new borders in two algorithms |
 
 ## Wrong guesses
 
 - The algorithms were first linked with `libs/grids`. That changes users' link lines, and `grid_like` could still not ask. So the code that finds seams and folds moved to `libs/io/maps/`.
 - A field whose y and x are not its last dimensions was at first refused by `label`. But xarray orders `mask * sst` so, and the labelling now takes the fold's axes.
+- `swap_ghosts` first gave every array the fold of the job's first variable. An independent check swapped `u` and `v` together, and got plausible wrong ghosts for `v`. A job whose variables disagree must now say with `like` where the arrays lie.
 - A hole beside the outermost rows was thought to have no fix, since HYCOM has the same numbers. Both kinds of file are right if those rows are land.
 
 ## What was checked

@@ -120,6 +120,20 @@ def test_a_job_has_the_fold_of_a_variable_that_its_callback_reads():
     assert_close(bw.open("out.zarr", "result").values, truth("mom", "t"))
 
 
+def test_a_job_on_a_c_grid_must_say_where_each_array_lies():
+    u, v = arctic("mom", "u"), arctic("mom", "v")
+    job = bw.Job.like(u, ghost={"y": DEPTH, "x": DEPTH}, **AROUND)
+    job.load(lambda block: dict(u=block.read(u), v=block.read(v)))
+    for declare in lambda: job.swap_ghosts("u", "v", fold="vector"), lambda: job.label("v", above=0):
+        with pytest.raises(bw.BadInput, match="lie on different points"):
+            declare()
+    for field in u, v:
+        job.swap_ghosts(field.name, fold="vector", like=field)
+    job.write_field("out.zarr", result=lambda state, block: stencil(state["u"], state["v"])[block.interior])
+    job.run()
+    assert_close(bw.open("out.zarr", "result").values, truth("mom", "uv"))
+
+
 def test_the_coordinates_of_a_block_go_on_too():
     def slope(sea):
         return (sea.t * sea.lat).differentiate("y")
@@ -177,6 +191,15 @@ def test_a_region_across_the_fold_is_one_however_it_is_given(kind):
         assert bw.label(turned, above=0, **AROUND).cells.tolist() == [2 * places.shape[1]]
 
 
+def test_cells_of_a_map_connect_across_it_through_corners_too():
+    field = xr.zeros_like(arctic("mom"))
+    field[:, -1, [9, COLUMNS - 11]] = 1
+    for connectivity, cells in (1, [1] * 4), (2, [2] * 2):
+        assert bw.label(field, above=0, connectivity=connectivity, track="time", **AROUND).cells.tolist() == cells
+    with pytest.raises(bw.BadInput, match="third dimension"):
+        bw.label(field, above=0, connectivity=2, **AROUND)
+
+
 def test_a_merge_tree_says_that_it_cannot_follow_the_fold():
     field = arctic("mom")[0]
     with pytest.raises(bw.BadInput, match='fold="edge"'):
@@ -199,3 +222,14 @@ def test_a_box_that_was_cut_by_its_maps_is_joined_at_the_seam_and_not_at_the_hol
     assert_close(east, ((box.lon + 3) % 360).where(box.lon != 27))
     with pytest.raises(bw.BadInput, match=r"hole before its cell 10.*roll\(x=-10"):
         bw.apply(abs, box, depth=1)
+
+
+def test_the_jump_of_one_drifter_is_no_hole():
+    lon, lat = np.meshgrid(np.arange(40.), np.arange(64.))
+    lon[32, 30:] += 20
+    lon[np.setdiff1d(range(64), [3, 32, 41]), 20:] = np.nan
+    dims = "trajectory", "obs"
+    field = xr.DataArray(np.isfinite(lon), {"lon": (dims, lon, EAST), "lat": (dims, lat, NORTH)}, dims)
+    assert len(bw.label(field, processes=1)) == 1
+    field.lon[[3, 41], 30:] += 20
+    assert len(bw.label(field, processes=1)) == 4
