@@ -137,7 +137,7 @@ Hash PoolDir::write(const JobRequest& request, std::string_view payload) const {
   return hash;
 }
 
-JobRequest PoolDir::read(Hash request) const {
+JobRequest PoolDir::read(Hash request) const try {
   const Bytes bytes = Bytes::copy_of(read_file(file_of(request)).value_or(""));
   if (hash_of(bytes) != request)
     throw JobFailed(file_of(request).string() + " is damaged or gone; submit the job again");
@@ -146,6 +146,8 @@ JobRequest PoolDir::read(Hash request) const {
   reader(static_cast<Program&>(found), found.server_key, found.machines, found.serial,
          found.object_server, found.umask);
   return found;
+} catch (const Malformed&) {  // It has its hash, so it is not damaged.
+  throw JobFailed("the pool runs another version of Blockwork; start it again with the client's");
 }
 
 fs::path PoolDir::file_of(Hash request) const {

@@ -35,8 +35,8 @@ Course course_for(const Record& record, const LaunchFacts& facts) {
   // The gate. A job that other machines are running takes this one as a holder of replicas. A job
   // that has saved nothing begins again in this launch.
   const bool is_stranger = !facts.runs_again && !may_work_for(record.launch, facts.ticket);
-  if (is_stranger && (record.is_done() || has_commit) && !facts.is_run_by_others)
-    return Course::needs_word;
+  const bool has_work = record.is_done() || (record.has_saved_work() && !record.start_over);
+  if (is_stranger && has_work && !facts.is_run_by_others) return Course::needs_word;
   if (record.outcome) return has_failed ? Course::retry : Course::reuse;
   return has_commit ? Course::go_on : Course::start;
 }

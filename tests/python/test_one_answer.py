@@ -9,11 +9,12 @@ import subprocess
 import sys
 import sysconfig
 import textwrap
+import time
 
 import numpy as np
 import pytest
 import xarray as xr
-from harness import BLOCKWORK, TIMEOUT_SECONDS, Jobs, blockwork, words
+from harness import BLOCKWORK, TIMEOUT_SECONDS, Jobs, blockwork, wait_until, words
 from pools import start_pool
 from scripts import start_nodes, write
 from stopped_job import Stopped, compiled, package
@@ -248,6 +249,13 @@ def test_a_job_keeps_its_work_on_the_word_that_the_order_does_not_matter(tmp_pat
     assert job.answer("--any-order") == 11 * 28
 
 
+def test_a_script_is_resumed_that_maps_for_writing_what_was_written_just_before_it_began(tmp_path):
+    job = Stopped(tmp_path, "gains = np.load('gains.npy', mmap_mode='r+')\nvalue = lambda: gains[0]",
+                  {"gains.npy": lambda path: np.save(path, [1.])})
+    wait_until(lambda: time.time() > (tmp_path / "gains.npy").stat().st_ctime + 1.1, "the file to be a second old")
+    assert job.answer("--unchanged") == 11
+
+
 def test_separate_machines_refuse_a_set_whose_order_follows_addresses(jobs):
     write(jobs, "steps = {np.sin, np.cos}\njob = bw.Job(blocks=2)\n"
                 "job.load(lambda: [step(0) for step in steps])\njob.run()")
@@ -344,6 +352,11 @@ SERIES = {
         from random import gauss
         np.random.seed(1), random.seed(2)
         print(gathered(lambda: rand() + gauss()), gathered(lambda: np.random.rand() + random.random()), rand(), gauss())
+    """,
+    "views with gaps": """
+        full = np.random.default_rng(1).random((40, 50, 60), "f4")
+        views = [full.T[::2, ::2], full[:, 3:, :7], full[::-1, :, ::-3], np.broadcast_to(full[:1, ::2], (9, 25, 60))]
+        print(gathered(lambda: [(one.sum(), one.sum(0)[1, 1], one.sum(2)[1, 1], one.ravel("K")[1]) for one in views]))
     """,
     "an attribute of a table": """
         import pandas

@@ -26,6 +26,11 @@ Record committed(Record record = placed()) {
   return record;
 }
 
+Record set_aside(Record record) {
+  record.set_aside.commit = std::exchange(record.commit, nullptr);
+  return record;
+}
+
 Record ended(OutcomeKind kind, Record record) {
   ++record.version;
   record.outcome = Outcome{kind};
@@ -62,6 +67,7 @@ TEST(Resuming, SavedWorkGoesOnlyToItsOwnLaunchOrToOneThatIsTrusted) {
   const std::vector<Row> table = {
       {"killed before a commit", placed(), start, start, start},
       {"killed", committed(), needs_word, go_on, needs_word},
+      {"killed with its commit set aside", set_aside(committed()), needs_word, start, needs_word},
       {"killed after --from-start", started_over(committed()), start, start, start},
       {"finished", finished(), needs_word, reuse, needs_word},
       {"finished without a commit", ended(OutcomeKind::done, placed()), needs_word, reuse,

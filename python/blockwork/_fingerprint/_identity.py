@@ -69,7 +69,8 @@ def is_recent(path: str) -> bool:
         return True
     links = filter(os.path.islink, [path, *Path(path).parents])
     changed = max(about.st_ctime for about in [os.stat(path), *map(os.lstat, links)])
-    return time.time() - changed <= age_of_process_seconds() + 1  # a file's time may be rounded
+    # A file's time may be rounded down to a second, and that of the process's start is, to a hundredth of one.
+    return time.time() - changed <= age_of_process_seconds() + (1 if changed.is_integer() else -0.02)
 
 
 def stacks_under(lazy: Any) -> Iterator[list[Any]]:

@@ -53,6 +53,26 @@ def _restore_table(table: Any, sent: tuple[Any, dict[str, Any]]) -> None:
     vars(table).update(added)
 
 
+def _closed_up_strides(view: np.ndarray) -> list[int]:
+    """NumPy adds in the order of memory, and joins axes that have no gap between them. These strides keep that order,
+    and make each gap one cell wide."""
+    strides, extent, own_extent = [0] * view.ndim, view.itemsize, view.itemsize
+    for axis in sorted(range(view.ndim), key=lambda axis: abs(view.strides[axis])):
+        if (own := view.strides[axis]) and view.shape[axis] > 1:
+            step = extent + (0 if abs(own) == own_extent else view.itemsize)
+            strides[axis] = step if own > 0 else -step
+            extent, own_extent = step * view.shape[axis], abs(own) * view.shape[axis]
+    return strides
+
+
+def _with_strides(cells: np.ndarray, strides: list[int]) -> np.ndarray:
+    spans = [stride * (length - 1) for stride, length in zip(strides, cells.shape)]
+    memory = np.empty(sum(map(abs, spans)) // cells.itemsize + 1, cells.dtype)
+    view: np.ndarray = np.ndarray(cells.shape, cells.dtype, memory, -sum(span for span in spans if span < 0), strides)
+    view[...] = cells
+    return view
+
+
 def _stencil(kernel: Any, mode: str, options: dict[str, Any]) -> Any:
     return importlib.import_module("numba").stencil(mode, **options)(kernel)
 
@@ -114,6 +134,8 @@ class Freezer(cloudpickle.Pickler):
             return make, arguments, (state, own), None, None, _restore_table
         if isinstance(value, np.memmap):
             return recipe_of_map(value)
+        if type(value) is np.ndarray and value.dtype.kind in "biufc" and not value.flags.forc:
+            return _with_strides, (np.ascontiguousarray(value), _closed_up_strides(value))
         if type(value).__name__ in _NETCDF:
             self.in_netcdf.append(value)
         is_ours = any(str(kind.__module__).partition(".")[0] == "blockwork" for kind in type(value).__mro__)
