@@ -1,6 +1,7 @@
 """Applies a function to every block of some fields, with halos, and writes the result."""
 
 import contextlib
+import dataclasses
 import functools
 import math
 import os
@@ -14,6 +15,7 @@ from .._launching import _options
 from .._plans import _fields, _sources
 from .._reading import _input
 from .._writing import _outputs
+from .._writing._attribute_rules import without_epoch
 from .._writing._stored_numbers import refuse_default_fill
 from . import _depth_check, _pieces
 from .._fingerprint._arguments import library_call
@@ -138,6 +140,8 @@ def map_overlap(func: Callable[..., np.ndarray], *fields: "xarray.DataArray", de
     with_halos = [dim for dim, width in zip(inputs.dims, depths) if width > 0]
     inputs.adjacency.refuse_overlap(_input.periodic_names(periodic))
     folds = inputs.adjacency.folds_in_halos(inputs, fold, _input.periodic_names(periodic), with_halos)
+    if found := next(filter(None, folds), None):  # a field that lacks y is broadcast beyond the fold too
+        folds = [one or dataclasses.replace(found, negates=False) for one in folds]
     periodic = wrapping = inputs.adjacency.periodic(_input.periodic_names(periodic), with_halos)
     holes = inputs.adjacency.holes(dim if dim in with_halos else None for dim in inputs.dims)
     has_edges = any(holes) or any(dim not in wrapping for dim in with_halos)
@@ -206,7 +210,7 @@ def map_overlap(func: Callable[..., np.ndarray], *fields: "xarray.DataArray", de
         refuse_default_fill("the result", result, {}, os.fspath(output))
         return [], [_outputs.cells_for_engine(result, has_ghosts=False)]
 
-    file = call.output(output, "result")
+    file = call.output(output, "result", without_epoch(inputs.attrs))
     if blocks:
         file.keep_axes_whole()
     if hints:
