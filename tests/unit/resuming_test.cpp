@@ -27,7 +27,7 @@ Record committed(Record record = placed()) {
 }
 
 Record set_aside(Record record) {
-  record.set_aside.commit = std::exchange(record.commit, nullptr);
+  record.set_aside.commits = {std::exchange(record.commit, nullptr)};
   return record;
 }
 
