@@ -11,7 +11,7 @@ The callbacks were not deterministic, so the two answers differed. That breaks p
 
 **Fix.** It now says that its result is withdrawn, and exits with status 1. A holder that wakes before it has given anything still joins the job, and ends well.
 
-**Test.** `test_node.py::test_a_holder_that_wakes_in_finish_does_not_pass_a_withdrawn_result_for_the_answer`
+**Test.** `test_stalled_finish.py::test_a_resume_that_knows_of_no_stalled_holder_is_told_of_it`
 
 **Review.** A reviewer took the withdrawal out, and the case of `test_a_holder_that_wakes_after_its_result_was_given_up_goes_on_with_the_published_one` whose `finish` returns then failed.
 

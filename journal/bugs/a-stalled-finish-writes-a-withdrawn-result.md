@@ -15,4 +15,4 @@ We also weighed never giving up a result once its `finish` had begun. That would
 **Test.** `test_stalled_finish.py::test_finish_is_given_a_second_result_only_if_that_is_the_same`
 
 **Cost.** A job on separate machines that has a `finish` of its own makes one more write and a few more reads of the ledger.
-The head of a log also covers where staged or striped pieces lie, so such a job may ask for a resume although its results are equal.
+Comparing only the heads of logs brought [another bug](equal-results-with-staged-pieces-count-as-different.md), and [so did trusting every resume](a-resume-is-taken-for-the-word-that-a-holder-is-stopped.md).

@@ -9,13 +9,15 @@
 namespace bw {
 namespace {
 
-void begin_finish(const PreparedJob& job, const Record& record) {
+void begin_finish(const PreparedJob& job, const Record& record, Hash digest) {
+  // A resume that has itself computed the result again was given before the user knew of any risk.
+  const bool are_others_gone = job.was_resumed_after_end && !job.runs_again;
   const std::unique_ptr<Registers> registers =
       storage::open_registers(job.setup.ledger, job.file.node->share_with);
   RoleLease::Answer answer{};
   wait_for_ledger(
       [&] {
-        answer = try_to_begin_finish(*registers, record, job.was_resumed_after_end);
+        answer = try_to_begin_finish(*registers, record, digest, are_others_gone);
         return answer != RoleLease::Answer::unanswered;
       },
       [&] {
@@ -32,12 +34,12 @@ void begin_finish(const PreparedJob& job, const Record& record) {
 
 }  // namespace
 
-void guard_own_finish(const PreparedJob& job, const Record& record) {
+void guard_own_finish(const PreparedJob& job, const Record& record, const OutputFiles& outputs) {
   detail::PublisherRole& role = detail::publisher_role().value();
-  role.run_unhurried = [&job, &record, confirm = role.confirm,
+  role.run_unhurried = [&job, &record, &outputs, confirm = role.confirm,
                         run = role.run_unhurried](const std::function<void()>& finish) {
     confirm();  // so that a result which is withdrawn already is not entered
-    begin_finish(job, record);
+    begin_finish(job, record, outputs.digest_of_log(record.outcome->log.manifest));
     run(finish);
   };
 }

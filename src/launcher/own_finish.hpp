@@ -1,5 +1,6 @@
 #pragma once
 
+#include "launcher/output_files.hpp"
 #include "launcher/prepared_job.hpp"
 
 namespace bw {
@@ -7,6 +8,6 @@ namespace bw {
 // Call it while a holder on separate machines gives the program its result. The program's `finish`
 // then begins only if the ledger allows that (protocol/publishing/finish_log.hpp), and otherwise
 // JobFailed is thrown in its place.
-void guard_own_finish(const PreparedJob& job, const Record& record);
+void guard_own_finish(const PreparedJob& job, const Record& record, const OutputFiles& outputs);
 
 }  // namespace bw

@@ -6,11 +6,13 @@
 // A FIELD of "-" leaves it out. One block in three gives ROWS rows in each window. With `dice`,
 // what a block writes differs each time that it runs, and the outcome has the sum of all that it
 // kept. `twice` and `never` are mistakes in writing the field. With `one-off`, the input is not
-// re-readable. While there is a file TABLE.slow, each block takes 50 ms for a window.
+// re-readable. While there is a file TABLE.slow, each block takes 50 ms for a window. While
+// there is a file TABLE.die, a launcher dies in `finish`.
 
 #include <blockwork/blockwork.hpp>
 #include <blockwork/io/field.hpp>
 #include <blockwork/io/table.hpp>
+#include <csignal>
 #include <filesystem>
 #include <numeric>
 #include <random>
@@ -120,6 +122,7 @@ int main(int argc, char** argv) try {
   const auto sum = job.merge([](Tile& tile) { return tile.sum_of_rolls; }, std::plus());
   job.self_contained();
   job.run([&](bw::Result& result) {
+    if (std::filesystem::exists(words[0] + ".die")) std::raise(SIGKILL);
     result.notes["rows"] = table.row_count();
     result.notes["sum"] = result.get(sum);
   });

@@ -20,7 +20,7 @@ class Probe:
         return [PROGRAM, *words(*self.arguments, *options)]
 
     def set(self, switch):
-        """slow, hold, gate-N, stall or repaired."""
+        """slow, hold, gate-N, stall, answer or repaired."""
         self.input.with_suffix(f".{switch}").touch()
         return self
 

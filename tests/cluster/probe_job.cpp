@@ -11,6 +11,7 @@
 // With `spin`, blocks crawl by computing. Otherwise they sleep. On `snail` they then take no
 // more processor time than elsewhere, but another process has their core.
 // A launcher that finds INPUT.stall in `finish` removes it, and stops until it gets SIGCONT.
+// If INPUT.answer exists, `finish` then writes the answer into it.
 // A block that crawls on a machine so named leaves the file INPUT.ran.MACHINE.BLOCK.
 // Where PROBE_DEFECT is set, the machine is a bad one: see suffer_defect().
 
@@ -132,6 +133,8 @@ void run(const bw::RunOptions& options) {
   job.self_contained();
   job.run([&](bw::Result& result) {
     if (std::filesystem::remove(input + ".stall")) std::raise(SIGSTOP);
+    if (std::filesystem::exists(input + ".answer"))
+      std::ofstream(input + ".answer") << result.get(all);
     result.notes["answer"] = result.get(all);
   });
 }

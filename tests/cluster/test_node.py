@@ -9,7 +9,6 @@ import shutil
 import signal
 import socket
 import sys
-from pathlib import Path
 
 import disks
 import pytest
@@ -168,21 +167,6 @@ def test_a_result_that_is_lost_with_its_only_holder_is_computed_again_from_the_c
     wait_until(lambda: resumed.process.poll() is not None or "cannot go on until" in resumed.stderr, "the resume")
     assert "cannot go on until" not in resumed.stderr, "it waits for a holder that is lost"
     assert resumed.outcome()["answer"] == probe.answer()
-
-
-@pytest.mark.long
-def test_a_holder_that_wakes_in_finish_does_not_pass_a_withdrawn_result_for_the_answer(jobs, start_node):
-    probe = Probe(jobs, 1000, "dice").set("slow").set("stall")
-    ash, birch = (start_node(name, probe.command("--json --commit 2"), machines=2) for name in NAMES[:2])
-    ash.wait_for_commit()
-    birch.kill()
-    ash.wait_for(lambda status: status["recoveries"] > 0)
-    probe.clear("slow")
-    wait_until(lambda: ") T " in Path(f"/proc/{ash.process.pid}/stat").read_text(), "a stall in `finish`")
-    answer = jobs.resume(birch).outcome()["answer"]
-    ash.process.send_signal(signal.SIGCONT)
-    assert ash.wait() == 1 and "withdrawn" in ash.stderr, (ash.stdout, answer)
-    assert jobs.resume(ash).outcome()["delivered_by"] == "birch"
 
 
 def lose_one_of_two_machines_while_loading(jobs, start_node):

@@ -5,6 +5,7 @@ from pathlib import Path
 
 import pytest
 from harness import send_signal, wait_until
+from outputs import Writing, staged_files
 from probe import Probe
 
 
@@ -34,3 +35,54 @@ def test_finish_is_given_a_second_result_only_if_that_is_the_same(jobs, start_no
     for node in old:
         node.kill()
     assert jobs.resume(new[0]).outcome()["answer"]
+
+
+@pytest.mark.long
+def test_a_result_is_the_same_wherever_its_pieces_were_staged(cluster, jobs):
+    load = Writing(jobs.folder / "table.csv", jobs.folder / "field.zarr", cells=(40, 21, 30))
+    holder, other = cluster.build(load, 2, "--lasting-copy none").on_nfs().start()
+    cluster.wait_for(lambda status: status["committed_round"] and staged_files(jobs.folder), advance=True)
+    other.kill()
+    cluster.wait_until_lost(other)
+    (jobs.folder / "table.csv.die").touch()
+    cluster.release()
+    assert holder.node.wait() == -signal.SIGKILL
+    (jobs.folder / "table.csv.die").unlink()
+    other.start()
+    assert cluster.answers([other])
+
+
+def stall_the_only_holder(jobs, start_node):
+    """Its callbacks are not deterministic. Returns it, and the dead machine that has the last commit."""
+    probe = Probe(jobs, 1000, "dice").set("slow").set("stall").set("answer")
+    ash, birch = (start_node(name, probe.command("--json --commit 2"), machines=2) for name in ("ash", "birch"))
+    ash.wait_for_commit()
+    birch.kill()
+    ash.wait_for(lambda status: status["recoveries"] > 0)
+    probe.clear("slow")
+    wait_until(lambda: is_stopped(ash), "a stall in `finish`")
+    return ash, birch
+
+
+@pytest.mark.long
+def test_a_resume_that_knows_of_no_stalled_holder_is_told_of_it(jobs, start_node):
+    ash, birch = stall_the_only_holder(jobs, start_node)
+    unaware = jobs.resume(birch)
+    assert unaware.wait() == 1 and "fell silent in `finish`" in unaware.stderr
+    assert (jobs.folder / "input.answer").read_text() == ""
+
+    assert jobs.resume(birch).outcome()["answer"]
+    ash.process.send_signal(signal.SIGCONT)
+    assert ash.wait() == 1 and "withdrawn" in ash.stderr, ash.stdout
+    assert jobs.resume(ash).outcome()["delivered_by"] == "birch"
+
+
+@pytest.mark.long
+@pytest.mark.known_issue("a-holder-that-was-declared-stopped-overwrites-a-file-of-finish")
+def test_a_holder_that_was_declared_stopped_leaves_the_file_of_finish_alone(jobs, start_node):
+    ash, birch = stall_the_only_holder(jobs, start_node)
+    jobs.resume(birch).wait()
+    answer = jobs.resume(birch).outcome()["answer"]
+    ash.process.send_signal(signal.SIGCONT)
+    ash.wait()
+    assert (jobs.folder / "input.answer").read_text() == answer

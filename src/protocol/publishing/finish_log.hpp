@@ -13,8 +13,9 @@
 namespace bw {
 
 // Says whether `finish` may be given the result of this record. If unanswered, call it again.
+// `digest` is a hash of its outputs and merged values, wherever their pieces are kept.
 // `are_others_gone` is the user's word that no `finish` of an earlier result is still running.
-RoleLease::Answer try_to_begin_finish(Registers& registers, const Record& record,
+RoleLease::Answer try_to_begin_finish(Registers& registers, const Record& record, Hash digest,
                                       bool are_others_gone);
 
 }  // namespace bw
