@@ -1,6 +1,6 @@
 # If all machines get notice and a window outlasts the grace, none is told that it may stop
 
-Group: progress. Kind: failed check. Rank: 3. State: open.
+Group: progress. Kind: failed check. Rank: 3. State: fixed.
 
 **Found by.** The simulator's seed 49000111546 at bad99fff.
 
@@ -11,9 +11,10 @@ The checker of notices requires that each machine is let go within its grace.
 The checker excuses long callbacks only in jobs that were drawn to linger, but the ordinary callbacks of a job that slides can add up to as much.
 We first blamed the rule that a job's last window is never committed. But the job ends at that point, as the control shows.
 
-**Attempts.** None was built. A verdict just before the deadline would change nothing for a user, except to give up a commit that might still have come.
-The better fix is probably in the checker, which could excuse exactly those windows that began before the notice and are still running. We have left it as strict as it was.
+**Fix.** The checker was wrong, and the protocol is unchanged. A verdict before the deadline would give up a commit that promise 60 offers.
+The checker now excuses what promise 244 does: a window in which the machine was working at its notice, and which outlasts three quarters of the grace.
+That may cost a recovery. But if other machines stay, the machine must still be let go in time. The seeds 49007100345 and 49007105509 had the same cause.
 
-**To avoid it.** Choose a `--grace` that is longer than a window.
+**Test.** `Sliding.MachinesWaitForACommitThroughAWindowThatOutlastsTheGrace`. `Sliding.AJobEndsInSpiteOfNoticesToAllIfItsLastWindowsEndWithinTheGrace` is its control.
 
-**Test.** `Sliding.MachinesAreLetGoThoughTheirWindowsOutlastTheGrace`, which is expected to fail. `Sliding.AJobEndsInSpiteOfNoticesToAllIfItsLastWindowsEndWithinTheGrace` is its control.
+**Cost.** None. To save such a window, choose a `--grace` that is longer than it.

@@ -144,7 +144,9 @@ void LedgerView::on_status(const Bytes& bytes, Time asked_at) {
       away_ = coordinator_status.away;
       under_way_at_ = coordinator_status.under_way_at;
       last_written_at_ = coordinator_status.written_at;
-      if (!first_written_at_) first_written_at_ = last_written_at_;
+      // A later epoch shows that some node has reached the ledger since this status was written.
+      const bool is_last_sign = coordinator_status.epoch >= record_.view->epoch;
+      if (!first_written_at_) first_written_at_ = is_last_sign ? last_written_at_ : Duration::min();
     }
   } catch (const Malformed&) {
     context_.host.note(Event::status_malformed, "the coordinator's status cannot be read");

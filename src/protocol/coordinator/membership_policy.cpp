@@ -115,7 +115,8 @@ void admit_newcomers(const ClusterSnapshot& cluster, const MembershipPolicy::Sit
       continue;
     // Probation is waived if the machine is needed for blocks, or for the second replica of the
     // input or the result.
-    const bool is_wanted_for_input = cluster.record.commit && cluster.is_input_unsaved();
+    const bool is_wanted_for_input =
+        (cluster.record.commit || !cluster.view.started()) && cluster.is_input_unsaved();
     if (cluster.now - peer.incarnation_began_at <
             cluster.standings.of(name, change.health, cluster.now).probation &&
         has_healthier_member_than(cluster.record, change, name) && !is_wanted_for_input &&

@@ -17,6 +17,11 @@ class WorkerWatch {
   // Call it at every tick. Returns true if a worker is lost, after saying why in the log.
   bool has_lost_one(Time now);
 
+  // Call it when a worker has finished a task, so that no heartbeat says that it is still in that.
+  void look_at(std::uint16_t slot, Time now) {
+    observe(workers_[slot], host_.sample_worker(slot), now);
+  }
+
   bool is_any_working() const {
     return std::ranges::any_of(
         workers_, [](auto& one) { return one.last.callback && !one.last.awaits_peer; });

@@ -19,6 +19,9 @@ class Notices : public Checker {
     leaving_since_.try_emplace(&node.machine, world_.now());
     const Record* record = world_.ledger.record();
     if (record == nullptr || !record->view->started()) came_before_start_ = true;
+    for (const auto& [window, machines] : unfinished_) {
+      if (machines.contains(&node.machine)) open_at_notice_[&node.machine].insert(window);
+    }
     if (finished_on_.contains(&node.machine)) to_keep_.merge(finished_on_.at(&node.machine));
   }
 
@@ -33,6 +36,10 @@ class Notices : public Checker {
     if (call.kind == Call::Kind::conclude && call.state == nullptr) {
       finished_on_[&worker.machine].insert(window);
       finished_ = std::max(finished_, round_of_window(window));
+      finished_at_.try_emplace(window, world_.now());
+      unfinished_.erase(window);
+    } else if (!finished_at_.contains(window)) {
+      unfinished_[window].insert(&worker.machine);
     }
     const EventCounts& events = world_.events();
     expect(call.kind != Call::Kind::load || !to_keep_.contains(window) || !is_undisturbed() ||
@@ -42,7 +49,9 @@ class Notices : public Checker {
 
   void on_event(std::string_view event, Machine* machine) override {
     if (event.starts_with("gone:")) {
-      is_excused_ = is_excused_ || has_run_out_of_time();
+      // If others stay, a machine gives up its window, and is let go all the same.
+      is_excused_ =
+          is_excused_ || has_run_out_of_time(event != "gone:too-soon" || !does_any_stay());
       leaving_since_.erase(machine);
     }
     if (event == "gone:too-soon")
@@ -89,15 +98,30 @@ class Notices : public Checker {
   }
 
   // A callback that lingers may use up the grace. So may fetching one piece at a time, and the wait
-  // for the other machines at the start. None of them excuses anything before it has done so.
-  bool has_run_out_of_time() const {
+  // for the other machines at the start, or a window in which the machine was at its notice. None
+  // of them excuses anything before it has done so.
+  bool has_run_out_of_time(bool counts_windows = true) const {
     const Scenario& scenario = truth_.scenario;
-    const auto is_late = [&](const auto& entry) {
-      return world_.now() >= entry.second + world_.settings.timeouts.grace_for_work();
-    };
-    return (came_before_start_ || scenario.job.lingers ||
-            scenario.settings.output_window_bytes == 1) &&
-           std::ranges::any_of(leaving_since_, is_late);
+    const bool may_be_slow =
+        came_before_start_ || scenario.job.lingers || scenario.settings.output_window_bytes == 1;
+    return std::ranges::any_of(leaving_since_, [&](const auto& entry) {
+      const Time deadline = entry.second + world_.settings.timeouts.grace_for_work();
+      return world_.now() >= deadline &&
+             (may_be_slow || (counts_windows && has_window_outlasted(entry.first, deadline)));
+    });
+  }
+
+  bool does_any_stay() const {
+    return std::ranges::any_of(world_.machines, [&](Machine& one) {
+      return one.up() && !noticed_.contains(one.node()->info.instance);
+    });
+  }
+
+  bool has_window_outlasted(const Machine* machine, Time deadline) const {
+    return open_at_notice_.contains(machine) &&
+           std::ranges::any_of(open_at_notice_.at(machine), [&](std::int64_t window) {
+             return !finished_at_.contains(window) || finished_at_.at(window) > deadline;
+           });
   }
 
   bool is_undisturbed() const {
@@ -108,6 +132,9 @@ class Notices : public Checker {
 
   std::set<NodeInstanceId> noticed_;
   std::map<const Machine*, std::set<std::int64_t>> finished_on_;  // windows
+  std::map<std::int64_t, Time> finished_at_;
+  std::map<std::int64_t, std::set<const Machine*>> unfinished_;  // with those who have begun each
+  std::map<const Machine*, std::set<std::int64_t>> open_at_notice_;
   std::set<std::int64_t> to_keep_;
   Round finished_;
   Round finished_at_first_notice_;

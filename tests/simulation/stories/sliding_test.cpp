@@ -3,7 +3,6 @@
 
 #include <gtest/gtest.h>
 
-#include "known_issue.hpp"
 #include "run.hpp"
 
 namespace bw::sim {
@@ -133,16 +132,11 @@ TEST(Sliding, AJobEndsInSpiteOfNoticesToAllIfItsLastWindowsEndWithinTheGrace) {
   EXPECT_TRUE(Story(two_teams(15s, "notice-to-all")).record().is_done());
 }
 
-// Shows an open bug, which is that a checker says this. Any other failure is unexpected.
-void expect_violation(const Scenario& scenario, const std::string& text, std::string_view page) {
-  const std::optional<Violation> violation = sim::Run(scenario, false).finish().violation;
-  ASSERT_TRUE(!violation || violation->text.ends_with(text)) << violation->text;
-  known_issue(page, [&] { EXPECT_FALSE(violation); });
-}
-
-TEST(Sliding, MachinesAreLetGoThoughTheirWindowsOutlastTheGrace) {
-  expect_violation(two_teams(25s, "notice-to-all"), "was not let go within its grace",
-                   "a-window-that-outlasts-the-grace-gets-no-verdict");
+// Promise 60 offers a commit for nine tenths of the grace, so no machine may be let go sooner.
+TEST(Sliding, MachinesWaitForACommitThroughAWindowThatOutlastsTheGrace) {
+  Story story(two_teams(25s, "notice-to-all"));
+  EXPECT_TRUE(story.result.events.contains("gone:too-soon"));
+  EXPECT_TRUE(story.record().is_done());
 }
 
 // A machine commits over a thousand pieces alone, and is then joined by a distant one.
@@ -162,7 +156,7 @@ TEST(Sliding, ALongLogOfSmallPiecesSoonGetsItsSecondReplica) {
 TEST(Sliding, SoDoesOneWhosePiecesAreFetchedOneAtATime) {
   Scenario scenario = late_second_replica();
   scenario.settings.output_window_bytes = 1;
-  expect_violation(scenario, "have one live replica", "a-repair-of-one-piece-at-a-time-is-slow");
+  EXPECT_TRUE(Story(scenario).record().is_done());
 }
 
 // Each death strikes the writer, which has had the output for longest, soon after it got that role.
