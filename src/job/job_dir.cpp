@@ -88,9 +88,10 @@ std::string text_of(Json json, int indent) {
 // An older version's job.json must still be read, so that its store is not taken for a damaged one.
 void add_newer_fields(Json& json) {
   Json whole = JobFile();
-  whole.update(json);
+  whole.update(json, /*merge_objects=*/true);
   for (const char* node : {"node", "first_node"}) {
-    if (json[node].is_object()) (whole[node] = NodeOptions()).update(json[node]);
+    if (json[node].is_object())
+      (whole[node] = NodeOptions()).update(json[node], /*merge_objects=*/true);
   }
   json = std::move(whole);
 }

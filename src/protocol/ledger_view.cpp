@@ -127,7 +127,9 @@ void LedgerView::on_entry(const Ledger::Entry& entry, Time asked_at, std::uint64
     } catch (const Malformed& error) {
       return context_.host.refuse(
           {OutcomeKind::failed,
-           fmt::format("the ledger's record cannot be read: {}", error.what())});
+           fmt::format("the ledger's record cannot be read: {}. If another version of Blockwork "
+                       "wrote it, only that can resume its job",
+                       error.what())});
     }
     const std::shared_ptr<Proposal> own = find_proposal(entry.record);
     learn(std::move(record), own ? std::exchange(own->notes, {}) : Notes());

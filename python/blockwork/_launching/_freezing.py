@@ -67,7 +67,7 @@ def _closed_up_strides(view: np.ndarray) -> list[int]:
 
 def _with_strides(cells: np.ndarray, strides: list[int]) -> np.ndarray:
     spans = [stride * (length - 1) for stride, length in zip(strides, cells.shape)]
-    memory = np.empty(sum(map(abs, spans)) // cells.itemsize + 1, cells.dtype)
+    memory = np.empty(sum(abs(span) for span in spans) // cells.itemsize + 1, cells.dtype)
     view: np.ndarray = np.ndarray(cells.shape, cells.dtype, memory, -sum(span for span in spans if span < 0), strides)
     view[...] = cells
     return view
