@@ -216,13 +216,18 @@ int restart(const Words& words) {
     throw bw::BadInput("a restart would not help, since " + status.no_room);
   }
   std::optional<bw::Generation> dropped;  // so that a repeated try cannot drop a later commit
+  bool has_older_copy = false;
   bw::LedgerClient(job.ledger).amend([&](bw::Record& record) {
+    if (!dropped) has_older_copy = record.lasting && !record.is_commit_lasting();
     if (record.outcome || !record.commit || record.start_over) return false;
     if (!dropped) dropped = record.commit->generation;
     record.start_over = bw::StartOver::on_machines_left;
     return dropped == record.commit->generation;
   });
-  bw::say("the job will load its input again");
+  // Machines of another launch may not go on from that copy.
+  bw::say(has_older_copy && !status.awaits_word
+              ? "the job will go back to its lasting copy; if it pauses there too, restart it again"
+              : "the job will load its input again");
   return 0;
 }
 

@@ -2,6 +2,7 @@
 
 import os
 import re
+import shutil
 import signal
 import stat
 
@@ -224,3 +225,22 @@ def test_the_recipe_for_a_spot_fleet(jobs, s3):
     assert jobs.start("census", census.input, "-o right.csv").outcome()["eddies"] > 0
     assert s3.get("s3://ocean/run7/eddies.csv") == (jobs.folder / "right.csv").read_bytes()
     assert not [url for url in s3.list("s3://ocean/") if "/lasting-" in url]
+
+
+def test_a_restart_says_whether_it_goes_to_the_copy_or_to_the_input(jobs, drill):
+    fleets = Fleets(jobs, drill)
+    fleets.options += ["--on-loss", "wait"]
+    fleets.start(2).commit()
+    place, = fleets.ledger.glob("lasting-*")
+    fleets.nodes = fleets.stall()
+    shutil.rmtree(place)
+    place.touch()  # so that the copy lags
+    send_signal([pid for node in fleets.nodes for pid in node.processes()], signal.SIGCONT)
+    fleets.commit(is_lasting=False)
+    fleets.vanish()
+    place.unlink()
+    fleets.start(2)
+    for lineage, destination in enumerate(["go back to its lasting copy", "load its input again"]):
+        fleets.wait_for(lambda status: status["lineage"] == lineage and status["missing_blocks"])
+        assert destination in blockwork("restart", fleets.nodes[0].dir).stderr
+    fleets.finish()
