@@ -7,13 +7,15 @@
 namespace bw {
 namespace {
 
+struct HostWithSender : RecordingNodeHost {
+  std::optional<Duration> time_since_part_from(const Address& node) override {
+    return node.host == sender ? std::optional<Duration>(100ms) : std::nullopt;
+  }
+  std::string sender = "m1";
+};
+
 TEST(SlowLink, ARequestIsRepeatedOnlyOnceItsSourceHasStoppedSending) {
-  struct : RecordingNodeHost {
-    std::optional<Duration> time_since_part_from(const Address& node) override {
-      return node.host == sender ? std::optional<Duration>(100ms) : std::nullopt;
-    }
-    std::string sender = "m1";
-  } host;
+  HostWithSender host;
   const TestCluster cluster;
   NodeContext context{cluster.context.plan, {}, TestCluster::node(0), host};
   Transfer transfer(context, nullptr);
@@ -25,6 +27,18 @@ TEST(SlowLink, ARequestIsRepeatedOnlyOnceItsSourceHasStoppedSending) {
   host.sender = "m2";
   for (; context.now < 62s; context.now += 1s) transfer.tick();
   EXPECT_EQ(host.sent["m1"].size(), 2);
+}
+
+TEST(SlowLink, ASourceThatTricklesDoesNotKeepAnotherFromBeingAsked) {
+  HostWithSender host;
+  const TestCluster cluster;
+  NodeContext context{cluster.context.plan, {}, TestCluster::node(0), host};
+  Transfer transfer(context, nullptr);
+  transfer.want(Hash{1, 1}, 3 << 20);
+  transfer.set_sources({TestCluster::node(1).address, TestCluster::node(2).address});
+  for (; context.now < 3s; context.now += 1s) transfer.tick();
+  EXPECT_EQ(host.sent["m1"].size(), 1);
+  EXPECT_EQ(host.sent["m2"].size(), 1);
 }
 
 TEST(SlowLink, ABlobIsQueuedAgainOnlyOnceItHasLeftTheQueue) {

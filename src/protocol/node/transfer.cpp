@@ -83,7 +83,7 @@ void Transfer::on_broken(const Address& node) {
 }
 
 void Transfer::tick() {
-  if (!asked_.empty() && context_.now - heard_at_ > timeout() && !is_source_sending()) {
+  if (!asked_.empty() && context_.now - heard_at_ > timeout() && !is_every_source_sending()) {
     context_.host.note(Event::transfer_timeout, "a machine did not send the blobs asked of it");
     try_next_source();
   }
@@ -91,8 +91,11 @@ void Transfer::tick() {
 }
 
 // On a slow link one blob may take any time, and the answer may also be queued behind others.
-bool Transfer::is_source_sending() const {
-  return context_.host.time_since_part_from(source()).value_or(Duration::max()) <= timeout();
+// But a source that is not sending may be much faster, so it gets its turn.
+bool Transfer::is_every_source_sending() const {
+  return std::ranges::all_of(sources_, [&](const Address& one) {
+    return context_.host.time_since_part_from(one).value_or(Duration::max()) <= timeout();
+  });
 }
 
 // The timeout grows with each failure, so that a very slow source is not asked for the same blobs

@@ -33,7 +33,7 @@ class Transfer {
  private:
   const Address& source() const { return sources_[attempt_ % sources_.size()]; }
   void try_next_source();
-  bool is_source_sending() const;
+  bool is_every_source_sending() const;
   Duration timeout() const;
   Duration slowest_answer() const;
 
