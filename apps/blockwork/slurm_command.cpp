@@ -544,21 +544,35 @@ class Allocation {
     std::ignore = std::system(command.c_str());
   }
 
-  // Only a launcher that watches its job heeds the quiet signal. So SIGTERM follows, but not while
-  // that job may still be saving, which it would set back if callbacks run programs.
-  void ask_to_save(const bw::Status& status) {
-    const bool is_first = !asked_at_;
-    const std::pair reached(job_, status.counters.commits);
-    if (is_first) {
-      bw::say("saving before it stops");
-      asked_at_ = reached;
-    }
+  // Whether some member of the job is still saving it, or has been let go and has yet to exit.
+  bool is_any_member_stopping(const bw::Status& status) const {
+    if (!status.record || status.record->outcome) return false;
+    const bw::Record& record = *status.record;
     const bool is_at_work =
         status.state == bw::JobState::running || status.state == bw::JobState::recovering;
-    if (is_at_work && reached == asked_at_) {
-      if (is_first) signal_steps(bw::QuietStopSignal::name);
-    } else if (!std::exchange(has_sent_sigterm_, true)) {
+    return std::ranges::any_of(steps_, [&](const Step& step) {
+      const std::optional<bw::MachineId> machine = record.view->find(step.machine);
+      if (step.exit_status || !machine) return false;
+      const bw::Member& member = record.view->member(*machine);
+      return member.alive && (is_at_work || record.may_stop.contains(member.node.instance));
+    });
+  }
+
+  // Only a launcher that watches its job heeds the quiet signal, so it is repeated for those that
+  // come late. SIGTERM follows for the machines that are between jobs, but not while any member is
+  // left, whose workers it would end if callbacks run programs.
+  void ask_to_save(const bw::Status& status) {
+    if (!asked_in_job_) {
+      bw::say("saving before it stops");
+      asked_in_job_ = job_;
+    }
+    if (has_sent_sigterm_) return;
+    if (asked_in_job_ != job_ || !is_any_member_stopping(status)) {
+      has_sent_sigterm_ = true;
       signal_steps("TERM");
+    } else if (bw::Clock::now() >= next_quiet_signal_) {
+      signal_steps(bw::QuietStopSignal::name);
+      next_quiet_signal_ = bw::Clock::now() + 500ms;
     }
   }
 
@@ -581,7 +595,8 @@ class Allocation {
   const std::string self_ = fs::read_symlink("/proc/self/exe");
   const bw::Handover handover_ = bw::Handover::from_environment();
   const Request& request_;
-  std::optional<std::pair<int, std::uint64_t>> asked_at_;  // to save: the job, and its commits
+  std::optional<int> asked_in_job_;  // to save
+  bw::Clock::time_point next_quiet_signal_;
   bool has_sent_sigterm_ = false;
   std::vector<Step> steps_;
   bw::JobDir dir_;

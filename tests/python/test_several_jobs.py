@@ -118,6 +118,31 @@ job.run()
     assert not any("worker-lost" in log.read_text() for log in batch.dir.glob("logs/*.jsonl"))
 
 
+def test_it_sends_no_sigterm_while_a_member_of_the_job_is_left(slurm):  # noqa: F811
+    (slurm.dir / "slow.py").write_text("""
+import subprocess, time
+import blockwork as bw
+witness = subprocess.Popen(["sleep", "1000"])
+job = bw.Job(blocks=3)
+job.load(lambda: 0, rereadable=True)
+with job.repeat(10**6):
+    job.each(lambda number: time.sleep(0.02))
+    job.merge(int, max)
+try:
+    job.run()
+finally:
+    time.sleep(0.5)
+    with open("witnesses", "a") as file:
+        print(witness.poll(), file=file)
+    witness.kill()
+""")
+    batch = slurm.submit("--nodes 1", SCRIPT, Path(sys.executable), "slow.py --commit 5")
+    wait_for(batch, lambda status: status["round"] > 30)
+    slurm.run("scancel --batch --signal TERM", batch.id)
+    assert batch.wait() == "FAILED" and "committed; continue" in batch.output("err"), batch.output("err")
+    assert (slurm.dir / "witnesses").read_text() == "None\n"
+
+
 def test_under_slurm_each_job_has_a_ledger_of_its_own_in_an_object_store(slurm):  # noqa: F811
     if reason := why_no_server():
         pytest.skip(reason)
