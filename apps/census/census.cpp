@@ -317,6 +317,7 @@ class PlannedCensus : public Census {
 
  private:
   CensusConfig configure(const bw::RunOptions& options) const {
+    if (request_.map) check_room_for_map(input_.source->axes(), options.resources());
     Criteria criteria = request_.criteria;
     criteria.zero_is_land = input_.zero_is_land;
     return {*input_.source, criteria,

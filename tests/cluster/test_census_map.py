@@ -95,3 +95,8 @@ def test_no_settings_are_taken_from_the_working_directory(tmp_path):
     (tmp_path / "matplotlibrc").write_text("savefig.facecolor: red\n")
     assert blockwork(command, "second.png", cwd=tmp_path).returncode == 0
     assert np.array_equal(imread(tmp_path / "first.png"), imread(tmp_path / "second.png"))
+
+
+def test_a_map_that_cannot_fit_in_memory_is_refused_at_once(jobs):
+    job = jobs.start("census --synthetic 4,1,1000,2000 -o eddies.csv --map map.png --processes 2 --memory 150M")
+    assert job.wait() == 2 and "--map needs --memory 284M" in job.stderr, job.stderr

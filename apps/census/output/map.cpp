@@ -10,6 +10,7 @@
 #include <cmath>
 #include <cstring>
 #include <nlohmann/json.hpp>
+#include <utility>
 
 #include "census/kernel.hpp"
 
@@ -112,6 +113,19 @@ bw::detail::TailFile declare_map(const std::string& path, const Python& python, 
     return draw_map(python, eddies, source, zero_is_land, provenance.at("blockwork").text);
   };
   return {path, max_eddies * sizeof(MappedEddy), draw};
+}
+
+// Local machines have ended by then, so the launcher has the memory of them all.
+void check_room_for_map(const Axes& axes, const bw::Resources& resources) {
+  constexpr std::int64_t bytes_of_programs = 150 << 20;  // the launcher, and matplotlib
+  constexpr std::int64_t bytes_per_cell = 280;
+  const bw::Coords shape = axes.shape();
+  const std::int64_t cells = std::min(shape[y_axis] * shape[x_axis], max_cells);
+  const std::int64_t needed_bytes = (bytes_of_programs + cells * bytes_per_cell) /
+                                    (resources.over_network ? 1 : resources.machines);
+  if (std::cmp_less_equal(needed_bytes, resources.memory_bytes)) return;
+  throw bw::BadInput(fmt::format("--map needs --memory {}M or more on each machine, but has {}M",
+                                 (needed_bytes >> 20) + 1, resources.memory_bytes >> 20));
 }
 
 bw::Bytes rows_for_map(std::span<const Row> rows, const Axes& axes) {
