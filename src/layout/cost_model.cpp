@@ -119,6 +119,11 @@ double waiting_seconds(double bytes, double result_bytes) {
          beyond(recycled_bytes) * fresh_seconds_per_byte;
 }
 
+bool has_room_for_group(const MergeFacts& facts, Stage stage, std::uint32_t size) {
+  const double bytes = size * facts.sample.bytes_of(static_cast<double>(stage.span));
+  return size <= 2 || bytes <= static_cast<double>(facts.max_group_bytes);
+}
+
 }  // namespace
 
 std::string describe(const NetworkSpeed& network) {
@@ -379,6 +384,7 @@ std::vector<CostModel::Path> CostModel::cheapest_paths(Stage start, const Path& 
       const double workers =
           std::min<double>(1U << (to - from), shape(stage(to).span).workers.per_run);
       if (workers > max_workers_in_group) continue;
+      if (!split && !has_room_for_group(facts_, stage(from), 1U << (to - from))) continue;
       const double seconds = paths[from].seconds + round_seconds(stage(from), stage(to));
       if (seconds >= best.seconds) continue;
       best = {paths[from].schedule, seconds};

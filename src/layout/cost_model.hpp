@@ -53,6 +53,9 @@ struct MergeFacts {
   bool hands_back = true;
   // It is in a loop of short iterations, so the cost of opening connections is soon paid off.
   bool repeats = false;
+  // A block holds all values of its group at once. They may take this much, unless they are only
+  // two.
+  std::uint64_t max_group_bytes = UINT64_MAX;
 };
 
 // A large result is handed back in chunks of this size, each passed on as soon as it has arrived.

@@ -57,6 +57,8 @@ struct Settings {
   std::uint64_t max_waiting_bytes = std::uint64_t{256} << 20;
   // In such a job, how many of this machine's workers have the memory to compute or join at a time.
   std::size_t max_busy_workers = SIZE_MAX;
+  // `auto` chooses no group of a merge whose values take more than this together, but for pairs.
+  std::uint64_t max_group_bytes = UINT64_MAX;
   // On a pool, whose jobs nobody can resume: a lone survivor runs rounds once it has saved input
   // that is not re-readable on its own disk, as a pool of one machine does.
   bool goes_on_with_lone_input = false;

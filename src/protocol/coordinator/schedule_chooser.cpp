@@ -15,13 +15,14 @@ bool is_in_a_loop(const detail::Plan& plan, const detail::Merge& merge) {
   return depth > 0;
 }
 
-MergeFacts facts_of(const detail::Plan& plan, const detail::Merge& merge,
-                    const MergeSample& sample) {
+MergeFacts facts_of(const detail::Plan& plan, const detail::Merge& merge, const MergeSample& sample,
+                    const Settings& settings) {
   return {.kind = kind_of(merge),
           .sample = sample,
           .result_bytes = merge.array ? merge.array->result_bytes : std::nullopt,
           .hands_back = is_broadcast(plan, merge),
-          .repeats = is_in_a_loop(plan, merge) && !plan.has_windows()};
+          .repeats = is_in_a_loop(plan, merge) && !plan.has_windows(),
+          .max_group_bytes = settings.max_group_bytes};
 }
 
 }  // namespace
@@ -46,9 +47,9 @@ std::optional<Record> ScheduleChooser::choose(const ClusterSnapshot& cluster) {
     MergeHints hints = merge->hints;
     if (hints.schedule.empty()) hints.schedule = cluster.settings.schedule;
     hints.schedule = fit_schedule(hints.schedule, cluster.block_count());
-    const MergeChoice choice =
-        CostModel(facts_of(plan, *merge, sample), *network, cluster.view.placement, plan.order)
-            .choose(hints);
+    const MergeChoice choice = CostModel(facts_of(plan, *merge, sample, cluster.settings), *network,
+                                         cluster.view.placement, plan.order)
+                                   .choose(hints);
     if (!next) next = cluster.record;
     next->schedules[merge->index] = choice;
     cluster.note_if_recorded(
