@@ -10,6 +10,6 @@ Group: progress. Kind: failed check. Rank: 4. State: open.
 
 **Attempts.** None was built. A limit on that timeout would repeat requests on links that really are that slow. The sender could report the break, but that takes a new kind of message, which could be lost too.
 
-**Test.** `Congestion.ALostAnswerIsSoonAskedForAgainOnceTheCongestionHasEnded`, which is expected to fail. It runs the seed, and is not yet a scripted story.
+**Test.** `OpenSeed.ALostAnswerIsSoonAskedForAgainAfterACongestion`, which is expected to fail. It runs the seed, and is not yet a scripted story.
 
 **To avoid it.** Nothing is needed for a right answer. The second replica comes later.

@@ -10,7 +10,7 @@ Group: progress. Kind: broken promise. Rank: 3. State: fixed.
 
 **Fix.** A request is not repeated while bytes keep coming from all of its sources. And a node does not queue a blob that is still queued for the same peer.
 Both are needed, since a request may itself wait behind the asker's own blob, and then nothing comes from the source.
-In one run of the same trial, the job then committed after 92, 141 and 170 s, and the machines received 15 and 20 MB. Three requests were still repeated. We did not find out why the first commit took so long.
+In one run of the same trial, the job then committed after 55, 104, 159 and 189 s, and the machines received 15 and 21 MB. Five requests were still repeated. We did not find out why it makes fewer than seven commits.
 
 **Test.** `tests/unit/slow_link_test.cpp`
 
