@@ -208,6 +208,7 @@ The tables below list every page. [docs/performance.md](../docs/performance.md) 
 | [fixed-costs](fixed-costs.md) | Workers are forked side by side, stores are listed in batches, and two leaks no longer slow a script's later calls. |
 | [unknown-versions](unknown-versions.md) | Under an untested xarray or Dask, our reader still reads the files. |
 | [orders-of-sets](orders-of-sets.md) | Sets are sent to a pool in their order, and a resume compares the orders that callbacks can see. |
+| [call-sites](call-sites.md) | A resume knows a job by its lines, its loops' variables and its folder, and computes again when in doubt. |
 
 ## The census
 | page | decision |
@@ -228,8 +229,10 @@ The tables below list every page. [docs/performance.md](../docs/performance.md) 
 | [reading-what-a-file-says](reading-what-a-file-says.md) | The census takes axes, holes, units and directions from the description, and asks for one option where a file does not say. |
 | [census-labels](census-labels.md) | Labels are compressed straight from their runs of cells, and matplotlib draws the map from the finished catalog. |
 | [north-fold](north-fold.md) | Every tripolar fold is a half turn of the indices, which is found from the coordinates. |
+| [halos-across-the-fold](halos-across-the-fold.md) | Halos and labels go on across the north fold, and a vector changes its sign there. |
 | [eddy-atlas](eddy-atlas.md) | Links, measured variables and several thresholds come from one pass. |
 | [appending](appending.md) | A part of a record is selected, and a catalog is extended by new files. |
+| [finished-appends](finished-appends.md) | A job keeps what it planned from, and knows its output when that has been extended. |
 | [tracks](tracks.md) | Trajectories come from an external sort, whose merge is the file's writer. |
 | [census-in-the-process](census-in-the-process.md) | `bw.census` is a job of its own process, and a Dataset reaches the rules for files with no copy. |
 
@@ -299,3 +302,4 @@ These pages record what reviewers found. They are not decisions.
 | [last-audit](reviews/last-audit.md) | A model's independent audit of all promises. No job under faults gave a wrong answer, but a late append had cut a later one back. |
 | [last-seeds](reviews/last-seeds.md) | 200,000 new seeds of the simulator. No answer was wrong, but 12 failed, for seven causes. |
 | [first-fixes-of-66255f74](reviews/first-fixes-of-66255f74.md) | Three checks of 66255f74, three of its first fixes, and the tests that those changed. |
+| [second-fixes-of-66255f74](reviews/second-fixes-of-66255f74.md) | Three checks of those fixes as a whole, three of the next ones, 400,000 seeds, and the tests that changed. |

@@ -60,3 +60,38 @@ The script follows each task of a rechunking: [0.9 s for 80,000](translating-das
 - Census, synthetic 600x4x512x1024, four workers, default memory, three alternating runs on a shared machine: 1.25 to 1.39 s, against 1.29 to 1.39 s at 66255f74.
 - With under 2 GB for each worker, a sliding job runs less far ahead of a slow window. With under 4 GB for a machine it keeps fewer seams, so a death may cause a rollback to the last commit.
 - A launcher that is cut off at the end of the grace does not run a script's `except` or `finally`.
+
+## Other costs of the fixes after eb6553ec
+
+### Publishing and appending
+
+Not measured. One more durable ledger write as a job with outputs begins on nodes; one for each append; two ledger reads on each node as it plans an append. A read of the mount table for each lock. Six minutes, and not three, until a store that dies during a copy is given up.
+
+### The census, grids and written fields
+
+- A call that connects cells or has a halo reads the field's 2-D coordinates once in the script. `swap_ghosts` has one more round on a folded grid.
+- `--select time=` reads every header of the record.
+
+### Pools, scripts and resuming
+
+- A call on a pool runs one Python function for each value that it pickles, and sends the plain settings of the analyst's modules.
+- `blockwork node` without `--peers` reads the ledger once more. `job.json` has two new fields.
+- A job of a script's own code hashes the variables of the loops around it.
+
+### Faults and saved work
+
+- A link of a machine that has returned, and that really stays broken, is blamed up to 9 s later.
+- Each commit that is set aside keeps its replicas until it is overtaken.
+- A job that is not deterministic, and loses all holders inside its `finish`, needs two resumes.
+- If a fleet dies between a new epoch and its first status, the next waits the full 20 s.
+- None of these was timed.
+
+### Signals and memory
+
+- A job that is short of memory also writes messages to the disk: one scan took 11 s in place of 9. A merge of large values may have more levels.
+- A sliding job copies a task's smaller results once more, and idles workers if its declared blocks do not fit. The 6 MB case took 14.7 s in place of 12.2, in one run each on a busy host. The census's speed was not measured.
+- Under Slurm, a script's own failure is reported up to five minutes later if the leader before had fallen silent.
+
+### The library's calls
+
+`combine="mean"` reads two more layers of cells for each block. A call spends about 20 ms more for each array of Dask of which the script computes a part.

@@ -17,7 +17,6 @@ This page says what has become of each. Where it says that no fix is possible, t
 | a process outlived a refused census, once, at a load of 100 | Not reproduced. Perhaps a killed reader of headers, which `Forked::end` waits for only 1.3 s |
 | E30 (leaks) | Not tried. They cost only room |
 | a forbidden key; a lone holder | Fixed; their tests have moved |
-| a node repeats the last append | Open, with its test. It now happens only with the very same input, and costs only time |
 | holders abort each other's upload on a slow link | Fixed |
 | **Written fields** | |
 | `apply` on `bw.open` cannot write a count | fixed |
@@ -28,7 +27,6 @@ This page says what has become of each. Where it says that no fix is possible, t
 | An append refuses bins and stacked axes | fixed |
 | An append of a Dataset without numbers replaces another job's part (new) | fixed |
 | An append rounds 0.4 to a record of integers with a fill value; undecoded durations; flags of one character | fixed |
-| Two calls of `compute` share the hidden copy | no wrong answer: the call whose copy is replaced or removed between its two jobs fails and names it (`test_a_call_takes_no_values_from_the_hidden_copy_of_another`). Tried in one process, not in two |
 | `bw.measure` with falling latitudes | fixed |
 | `bw.measure` does not compare scalar times | left, by reading: as in xarray's arithmetic, and a field of a later day is a fair thing to measure. Its table has no date |
 | A CSV prints a float32 of -0.0 as 0 | left, by reading: the numbers are equal, and `decimal.hpp` says that it is intended |
@@ -39,10 +37,8 @@ This page says what has become of each. Where it says that no fix is possible, t
 | E10, E11, E13, E28 | Fixed. E28 is tested on the class that runs the reader, and not on a whole job |
 | E14, a short first step | Fixed, by a refusal. With only three snapshots no fix is possible: the days 0, 0.1, 1 and 0, 1, 10 differ only in their unit |
 | E14, wide outermost cells | No fix is possible: the same coordinates are an even axis from which a row is missing. The census's first line reports the hole |
-| E14, a hole beside the outermost rows of 2-D coordinates | Not changed. The same numbers are the unused last rows of HYCOM, and a refusal would reject those files |
 | D3 | No fix is possible: damaged bytes without a checksum are valid other values, and an absent Zarr chunk is how that format stores a fill |
 | D5 | No fix is possible where the same numbers and names are a valid B-grid, or valid water |
-| D6 | Fixed for `ModelGrid`, and for `bw.label` of a DataArray with its coordinates. `swap_ghosts`, halos and `Job.label` are not changed: their grid has no coordinates |
 | `tracks` on a filtered catalog loses its calendar | Not reproduced: a `noleap` CSV that pandas had filtered was refused with `calendar="noleap"` as the remedy, and a NetCDF one kept it |
 | A catalog's `x` of -1.5 on 0 to 360 | By the definition, which takes longitudes modulo 360. The example's ocean has no seam |
 | `bw.measure` does not compare scalar times | Reproduced, and not changed: xarray does not align scalar coordinates either, and a lagged measure is a fair use |
@@ -53,12 +49,10 @@ This page says what has become of each. Where it says that no fix is possible, t
 | `tracks` of a CSV without a last line end | Still refused, since a file that was cut short looks the same |
 | `tracks` of Parquet that another program wrote | Still refused, as documented; it needs a general reader |
 | `--select time=01-05-20:` | Fixed, by a refusal |
-| `--select` and a misplaced file far from the range | Not tried. spec/census.md says that only a sample of the other headers is read |
 | **The library's calls** | |
 | E7 | Fixed: bins are no exception any more |
 | E6, E8 | No fix is possible: no trial of arbitrary code shows how far it looks, or that its parts add up. They stay the analyst's word |
 | D4 | Not changed. xarray keeps no time of opening, so a store with the same shape, packing and coordinates cannot be told from the one that it opened |
-| D13 | A resumed script's folder is fixed. The `Job` that is never freed is open, with its test |
 | `apply` looks for neither holes nor a box across the seam | Reproduced, and fixed by a refusal |
 | The translator knows `reshape` and `broadcast_to` by name | Reproduced for `broadcast_to`, and fixed for both |
 | A new file is refused after a shuffled `isel`, a product and `sortby` | Fixed for NetCDF-4, where `test_against_xarray.py` draws such steps. Open for stores, with its test |
@@ -77,32 +71,94 @@ This page says what has become of each. Where it says that no fix is possible, t
 | `--peers`, or `--from-start`, with a ticket from an absent record | Fixed with the late mount, from the code. A file system that shows the real ledger's register but hides its record was not tried |
 | A `numba.stencil` raises a TypeError | Reproduced, also on one host. Fixed |
 | A pool drops an attribute of a DataFrame | Reproduced. Fixed |
-| A strided Fortran array sums to other last digits on a pool | Not reproduced with every second cell of 300 by 300 |
 | `dir=` is ignored on a pool | So it is, and no answer depends on it. The guide now says so |
-| A Zarr result in a bucket is taken for the analyst's code on a pool | Not tried |
-| E4, E9: an undeclared file or setting is edited during a launch | For a file that a callback opens, no fix is possible without a watcher; open with its test |
 | E5: own code resumes only on the analyst's word | No fix is possible: no check of arbitrary code can both miss no change and refuse no sound job. The word no longer counts again after a requeue |
-| E20: a stall under Slurm while the script writes NetCDF | Open with its test. No new attempt; a resume gives the right file |
 | E25: `cancel()` hits any job | Fixed |
-| E27: scripts that append | Fixed for `compute` on one host, and on separate machines unless a job lies between two appends. Open for that, and for a census that a later call extends |
-| E32: a restored ledger that has the last commit is refused | Left as it is, from the code: that ledger has gone back, and promise 66 says that it is refused. Nothing is deleted |
-| E32: input changes while the coordinator stalls; a map for writing that another program has just written; the status when the launch's only machine hangs | Not tried. Their rows stay |
-| D9: jobs that differ only in what no fingerprint covers | Narrowed for Python on one host (folder, environment, input's place) and under Slurm (folder). No fix is possible for captures in C++: a program that skips a job without making it looks exactly like one that runs that job again |
+| E27: scripts that append | Fixed for `compute` on one host, and on separate machines unless a job lies between two appends. Open for that |
 | **Faults and saved work** | |
-| E3 | Fixed: `finish` is given no second, different result unless the user resumes. If the user resumes while an old holder is only stalled, that can still overwrite the file; no code can fence it. |
 | E16 | Fixed, in the protocol and in the real store. |
 | E17 | Fixed. |
 | E18 | Fixed, at a cost in availability. On a pool, promise 151 goes first: the last machine now saves the input on its own disk, and then goes on with that one copy. |
 | a leaver does not hand over what is set aside | Reproduced in the simulator, and fixed. Not tried on real processes. |
-| E21, E22, E23, E24, E29, E31, E33, W1 to W5, D1, D2, D8, D10, and the untested faults on bad machines | Not tried. |
 | **Signals and memory** | |
-| E19 | Open, with `test_sigterm_to_every_process_saves_a_job_whose_callbacks_run_programs`. No fix was built: it needs a copy of each state before every callback, and a commit of an earlier round. Only uncommitted work is lost. |
-| D12 | The buffers of a sliding job are fixed (`test_sliding_memory.py`). Messages, merged values, readers of remote input and one window's rows can still exceed `--memory`. |
 | E22, a pool ignores `--grace` | Fixed: `a-pool-ignores-the-grace.md`. |
-| E22, SIGTERM between jobs | Unchanged. The script's own code runs there; the machine ends at once, and the resume goes on. |
-| E22, notices over a second apart | Unchanged, and not tried. |
-| A Python node ran on after an early SIGINT | Reproduced at 3 of 60 moments, and fixed: `ctrl-c-is-lost-as-a-job-starts.md`. |
 | SIGUSR1 has no handler while the output is written | Fixed: `sigusr1-kills-a-job-that-is-publishing.md`. |
+
+## A second pass
+
+| lead or exception | verdict |
+| --- | --- |
+| **Publishing and appending** | |
+| W1, W2 | Reproduced, and left. After SIGTERM to four machines, one that was resumed alone gave up the commit, said so, and had the right answer after 32 s. With input that is not re-readable it was still paused after 60 s, and went on when the others came. Only what can be computed again is given up |
+| W3 | Reproduced, and left. With notices to three machines 0.3 to 3 s apart, each that exited with 0 printed the state "left", the last always exited with 1, and the resume finished |
+| W4 | Reproduced, and left: a lone writer exits with 1 and names the remedy, and a resume on all machines writes the file. No fix is possible while no machine is to store the whole output |
+| W5 | Left, from the code. Such a call has asked for one machine, and no answer depends on the line |
+| D1 | Left, from the code. Only the shared file system outlasts an allocation; `--store` puts the replicas on the nodes' own disks |
+| D2 | Reproduced by `test_a_resume_goes_on_from_the_staged_pieces_and_publishes_none_that_is_missing`: status 1, and nothing wrong is published. Not changed. It takes a loss by the very server that is to keep the only copy of the output |
+| D8 | No fix is possible, by reasoning: if no machine has marked the commit, nothing but the lost ledger knew of it, and nobody was told of it. The nearest case that can be staged is refused (`test_a_restored_ledger_is_refused_though_no_launcher_saw_the_commit`) |
+| D10 | Reproduced under a preloaded library, and fixed by the mount's options. No real mount was tried |
+| output: a holder dies between the job's end and the publication | Tried with six machines and stripes. With the writer killed, the other holder published; with both holders killed, the job ran again (`test_redo.py`). It costs only time |
+| output: the holders of stripes wait only 2 s | Reproduced with a writer that came 8 s late. It exits with 1, and the resume on all machines that it names writes the file. Left |
+| output: a file `.blockwork-HASH`, or a staging folder, stays | Left, from the code. The first is an empty trial file. The second is what a resume of the killed job needs |
+| appending: "nan" in a record of 66255f74 | Reproduced with that release, and fixed |
+| a catalog of 66255f74 with the day first in its epoch is not extended | Left, from the code: its column of dates is wrong, and the refusal names the remedy |
+| an append that changes the unit is killed between two outputs | Fixed, in `test_appended_times.py` |
+| `--dir` inside an output | Tried with the census: refused before any work, but an earlier store counts as edited until that folder is removed. Left |
+| four finds of the check of these fixes | Fixed, each with a test |
+| buckets: the four rows of "Not tried yet" | Not tried; keep them. They cost time or room, and need a large run or a race of a second |
+| **The census, grids and written fields** | |
+| D6 | Fixed for labels, halos and Python's `swap_ghosts`. Merge trees, a connectivity above 1 in three dimensions and C++'s ghosts are refused there |
+| E14, a hole beside the outermost rows of 2-D coordinates | Fixed: those rows are land, which is right for HYCOM too |
+| `--select` and a misplaced file far from the range | Reproduced, and fixed: a range of times reads every header |
+| HDF5 crashes on a file with text | Reproduced, also with xarray alone. Open, with its test: text as characters ends it, but netCDF4 1.6.2 misreads those |
+| One drifter's jump is a hole (a find in the fix) | Fixed: a hole always needs three lines |
+| A variable that is short along a second unlimited axis | No wrong answer in 48 files: each was refused or read as written. netCDF4 itself misread most of those that were refused |
+| `bw.label` on a thinned tripolar grid | Fixed with the fold: of 25 strides and kinds, each is followed or refused |
+| `tracks` with a time that is NaT | Reproduced, and fixed |
+| `tracks` with float32 times, after an append | Not reproduced with four snapshots: the speeds of NetCDF, CSV and Parquet equal those of a whole run |
+| h5py's `libver="latest"` is called damaged | Not reproduced in six layouts: two were read rightly, and four refused as too new |
+| A catalog saved again in 74 ways | None is misread. Ids such as 3.0 and empty rows were refused, and are now read |
+| `swap_ghosts` folds v like u (a find in the fix) | Fixed: refused until `like=` says where each array lies. The script expects no refusal, so it gives 2 |
+| Two calls of `compute` share the hidden copy, in two processes | Not reproduced in three trials of one output: one call failed each time, and the file had the values of the other. It was not checked that they needed the copy |
+| `--dir` inside an output | Refused before any work, and nothing is lost. The folder stays in an earlier Zarr output, which counts as edited until it is removed |
+| `apply` on stored numbers keeps their `scale_factor` for a count | Reproduced, and left: the function's result has that attribute, as in xarray, and cannot be told from a packed one |
+| **Pools, scripts and resuming** | |
+| E4, E9: an undeclared file is edited during a launch | No fix is possible without a watcher; its page shows why. Open with its test |
+| D9: jobs that differ only in what no fingerprint covers | Fixed for the loops and lines of a Python script on one host. No fix covers all; open with its test |
+| A set that a callback makes | A preloaded hook fixed the hashes in a prototype, and is ruled out. Open with its test |
+| resuming, E32: a restored ledger that has the last commit is refused | Reproduced, with a backup from before a recovery. Not changed: that ledger has gone back (promise 66), and the refusal keeps everything. Promise 188's "one that has them all is accepted" does not hold for it. It has no test |
+| resuming, E32: input changes while the coordinator is stalled | Not reproduced in one run of three nodes, with the coordinator stopped for 12 s: all exited with 2. The message did not name the declared file, which promise 191 says it does. That has no test |
+| resuming: a map for writing of a file that was just written | Reproduced. Fixed |
+| resuming: the status when the launch's only machine hangs | Not reproduced in one run of two nodes: after SIGSTOP, the status and the holder both named `--unchanged` |
+| pools: 22 s to leave, whatever the grace | From the code, the pool now waits for the latest job's grace. Not run |
+| pools: an attribute of a DataFrame; a strided array | Both reproduced. Fixed |
+| pools: a Zarr result in a bucket counts as the analyst's code | Reproduced. The refusal names a remedy of one step; listed as a limit |
+| A running job has only a commit that is set aside, and only machines of a later launch | From the code, it begins again and drops that commit. Not run, and not changed; only the resume of a stopped job is fixed |
+| D13 | Fixed |
+| **Faults and saved work** | |
+| E3 | Fixed, but for one case. A resume counts as the user's word only after the job has named the risk. If the user gives that word wrongly, the old holder can still overwrite a file; that is open, with its test. |
+| E21 | Reproduced on real processes, with a shared window and with labels, both held beyond a grace of 4 s. The leaver exited with 0 and its disk was deleted. That cost one recovery and no commit, as promise 244 allows, and the catalogs were right. The labels were not compared, and a long log was not tried. Unchanged. |
+| E22, notices over a second apart | Reproduced with four machines that left one by one, with a lasting copy and without. Three exited with 0, and their disks were deleted. The last said that nothing more was being saved, and exited with 1. The resume began from the last commit. Unchanged: a commit on one disk must not replace one that had two. |
+| E23 | Reproduced: a lone new machine ran from round 8 to the end at 156 without a commit. Unchanged. The refusal of a job with local input is fixed. |
+| E24 | Reproduced: three fleets in turn found the copy out of reach, with no commit between them. The job returned to it twice, and the third time computed from the input, with the right answer. Unchanged: the limit keeps a damaged copy from being tried for ever. |
+| E29 | Tried with five machines and stripes, of which one, two or three died with their disks between the end and the publication. The output was right each time. The wait of 2 s was not tried. |
+| E31 | Not tried. |
+| E33 | As documented: after three finished jobs the ledger still had its record, status and registers, and only the lasting copy was gone. |
+| `blockwork restart` went to a copy whose objects were gone | Reproduced. A second restart finishes the job. Its message was wrong, which is fixed. |
+| states of 20 MB on slow links made no commit | An independent check reproduced it with 3 MB at 1 Mbit/s. Fixed, though that trial still makes only three or four commits where seven would fit. |
+| **Signals and memory** | |
+| A node ends within its grace in every phase | We sent SIGTERM, SIGINT or SIGUSR1 at 96 random moments to a census and to a script of two jobs, on one host and on two nodes. All ended within the grace, left no process, and finished when resumed. One fault showed, in the next row. |
+| A Python holder died of SIGINT while it published | Reproduced and fixed: `ctrl-c-kills-a-script-that-is-publishing.md`. |
+| A Python node ran on after an early SIGINT | Fixed before (`ctrl-c-is-lost-as-a-job-starts.md`), and not seen in those 96 runs. |
+| E22, SIGTERM before a job or between jobs | Seen in those runs. The script's own code runs there, so the machine dies of the signal and names no command. No work was lost, and the same command or a resume gave the answer. Unchanged. |
+| E22, notices over a second apart | Reproduced on three nodes, with gaps of 2 and 5 s: two exit with 0, and the last says that the 1 to 4 s which it worked alone will be done again. With gaps of 0.5 s all is saved. No fix is possible while a commit needs two machines (promises 2 and 31). |
+| E21, a window with labels, or one that outlasts the grace | One run each, with `--grace 1`. With short windows the leaver exited with 0, and there was no recovery. With long ones it exited with 0 after 1.0 s, and the job finished after one recovery, as promise 244 allows. A window that a team shares was not tried. |
+| E21, a log that cannot be fetched within the grace | Not reproduced, in one run on loopback with `--grace 0.2`; a slow link was not tried. The bytes must be copied, so a link that is too slow for the grace has no fix. |
+| A sliding job with seams of 6 MB | Fixed: `a-small-seam-keeps-its-whole-window.md`. Under `--memory 300M` it takes 233 MB if no other program shares its libraries. The very least `--memory` that admits it was not tried. |
+| D12 | Messages and values inside a merge are fixed: `messages-take-a-machine-beyond-its-memory.md`. A window's rows of 8 MB, or of 40 MB if declared, stayed under 200 of 300 MB in all four formats. Results of merges and remote readers are open: `what-each-worker-keeps-for-itself-can-exceed-the-memory.md`. Remote readers were not measured. |
+| E19 | Open, with `test_sigterm_to_every_process_saves_a_job_whose_callbacks_run_programs`. No fix was built. Its page says why undoing one callback is not sound. |
+| E20 | Fixed: `a-stall-while-a-script-writes-netcdf-fails-it.md`, for stalls of up to five minutes. |
+| `--map` exceeds `--memory` | Fixed by a refusal before the start: `the-map-takes-a-census-beyond-its-memory.md`. |
 
 ## Not tried yet
 
@@ -110,10 +166,6 @@ These were seen once, or follow from the code, but no test reproduces them relia
 
 | where | what you would see |
 | --- | --- |
-| resuming | A ledger that was restored from a backup can be refused although it has the last commit that was reported. Resume with `--from-start`. |
-| resuming | If input changes while the coordinator is stalled, the other machines exit with 2, and it then pauses for their blocks. |
-| resuming | A script that maps a file for writing, within a second of another program's writing it, cannot be resumed even with `--unchanged`. Open the map with `mode="r"`. |
-| resuming | If the only machine of the launch hangs, the status does not suggest giving `--unchanged` to a machine that holds replicas. |
 | bad machines | While a job is paused, one long outage of a disk is counted several times, which lengthens that machine's quarantine. |
 | bad machines | The status still says "paused" while blocks are restored from a machine on probation. |
 | bad machines | A healthy machine whose link is full of input may be evicted as slow. It rejoins. |
@@ -123,22 +175,10 @@ These were seen once, or follow from the code, but no test reproduces them relia
 | buckets | A staged piece stays if the server stores it in the same second as the output, or after that output was replaced. |
 | buckets | A dead writer's late request can leave a range of a CSV in the staging area, on a server that revives an aborted upload, as versitygw does. |
 | losses | The lasting copy stays if the publisher dies just after publishing. Delete its `lasting-` folder. |
-| notices | A new holder must fetch a whole log of the output within the grace. If it cannot, the job takes the notice for a death, which breaks promise 60. |
-| output | A holder of a large output that dies after the job's end, and before the output is published, is not replaced. |
-| output | Among a program's several jobs, or in the first resume after one of the writer alone, the holders of stripes wait only 2 s for a writer whose output was deleted. Resume the writer first. |
-| pools | `blockwork pool` gives its machines 22 s to leave, whatever a job's `--grace`. |
-| notices | If notices to all machines are spread over more than a second, the early ones may exit with 0, and a last machine that is alone cannot commit. |
-| notices | Before a job starts, and between a script's jobs, SIGTERM simply ends a machine. |
-| notices | A machine cannot pass on a window that a team has shared, or that has written labels. If earlier windows outlast its grace, it is computed again. |
-| notices | A window that outlasts its machine's grace, and that no other machine computes too, costs a recovery. The simulator's checker does not excuse that. |
-| losses | If the lasting copy cannot be read, the job goes back to its input. It returns to that copy at most twice, and not after `blockwork restart`. |
-| losses | A new machine that is alone commits nothing, so a fleet of one that is replaced again and again never gets further. |
-| slow links | After round trips rose at once to 4 or 8 s, evicted machines never joined again. After a death, states of 20 MB on links of 4 Mbit/s made no commit in 110 s. |
+| slow links | After round trips rose at once to 4 or 8 s, evicted machines never joined again. Over a steady round trip of 7 s, two machines joined but made no commit in 100 s, twice. |
 | losses | One trial on 44 machines, on a badly overloaded host, stayed paused. The same seed had passed before. |
-| losses | `blockwork restart` went to a lasting copy whose objects were gone, and paused again. |
-| output | A launcher that is killed may leave a file `.blockwork-HASH` beside the output. A killed append's staging folder may outlive a later run. |
-| memory | A sliding job with seams of 6 MB may exceed the smallest `--memory` that admits it, on a host where no other program shares its libraries. |
-| appending | A record of 66255f74 that has "nan" for missing text in a variable without time refuses an append in which that text is still missing. |
-| pools | An attribute that the script had set on a DataFrame was lost, and a strided array in Fortran order gave other last digits of a sum. |
-| pools | A Zarr result in a bucket counts as the analyst's code in the next call. `dir=` is ignored. A module with a `numba.stencil` raised a TypeError. |
-| signals | A Python node ran on for 29 s after an early SIGINT, and a Python holder that got one while it published died of it. |
+| losses | A running job whose only commit is set aside, and which has only machines of a later launch, begins again and drops that commit. |
+| pools | Seen once each, with status 0 and another answer than on the host: a function of Numba whose global changed after it was compiled, a module's filled `functools.cache`, and a hard mask. |
+| pools | A script's class with `functools.cached_property`, a `singledispatch` function and a variable of netCDF4 cannot be sent. `df.query("a > @limit")` fails there. |
+| resuming | A closed call on `ds[list(a_set)]` is refused for its fingerprint. With `bw.tracks` between two appends, a resume says that its output has changed. |
+| the library | `gather` renumbers keys after `.reindex(range(n))`. |

@@ -5,12 +5,13 @@ the attempts that failed, its test, what a reviewer tried against the fix, and t
 and by how likely a user is to meet it.
 The open ones are the [known issues](../../README.md#known-issues). `tools/bug_index.py` writes this page.
 
-Of 878 bugs, 856 are fixed and 22 are open.
+Of 939 bugs, 922 are fixed and 17 are open.
 
 ## A replica counts only on evidence, and a job is done only when its own output is published
 
 | bug | kind | rank | state |
 | --- | --- | --- | --- |
+| [A holder that the user has declared stopped can still overwrite a file of `finish`](a-holder-that-was-declared-stopped-overwrites-a-file-of-finish.md) | wrong answer | 4 | open |
 | [A finished job that was run again on new machines exited with 0 and wrote nothing](a-job-that-is-run-again-exits-0-with-no-output.md) | wrong answer | 1 | fixed |
 | [A resume without its ledger deleted a result that had not been delivered](absent-ledger-deletes-an-undelivered-result.md) | lost data | 1 | fixed |
 | [Committed output had one copy on local machines](committed-output-has-only-one-copy.md) | lost data | 1 | fixed |
@@ -55,6 +56,8 @@ Of 878 bugs, 856 are fixed and 22 are open.
 | [A machine that stood by for room missed a job that ended at once](a-machine-that-stands-by-misses-a-job-that-ends-at-once.md) | broken promise | 3 | fixed |
 | [A lost replica is not made again for over a minute after two disk faults](a-replica-is-not-made-again-after-two-disk-faults.md) | broken promise | 3 | fixed |
 | [Under a long failure timeout, a job goes back although a holder has restarted](a-restarted-holder-is-not-awaited-under-a-long-timeout.md) | broken promise | 3 | fixed |
+| [A resume was taken for the word that a stalled holder is stopped, before the user knew of one](a-resume-is-taken-for-the-word-that-a-holder-is-stopped.md) | wrong answer | 3 | fixed |
+| [A second loss forgot its commit, although the holders returned](a-second-loss-forgets-its-commit.md) | lost work | 3 | fixed |
 | [A resume gave up a result because the ledger had been silent](a-silent-ledger-makes-a-resume-give-up-a-result.md) | broken promise | 3 | fixed |
 | [A file that `finish` writes could be of a result that had been withdrawn](a-stalled-finish-writes-a-withdrawn-result.md) | wrong answer | 3 | fixed |
 | [A launch after an upgrade left stores that no version could resume](an-upgrade-from-the-previous-layout-strands-the-commit.md) | lost data | 3 | fixed |
@@ -66,6 +69,7 @@ Of 878 bugs, 856 are fixed and 22 are open.
 | [A job that started with one of its machines did not save input that is not re-readable](job-that-starts-alone-does-not-save-its-input.md) | broken promise | 3 | fixed |
 | [The last survivor of a script counted commits that had one copy](last-survivor-counts-commits-with-one-copy.md) | broken promise | 3 | fixed |
 | [The last survivor of a script said in its next job that it was saving](last-survivor-says-that-it-is-saving.md) | broken promise | 3 | fixed |
+| [Locks that hold only within a machine let two processes into one store](local-locks-keep-out-no-other-machine.md) | broken promise | 3 | fixed |
 | [A member that died just after it had joined is refused as a stranger](member-that-died-early-is-taken-for-a-stranger.md) | broken promise | 3 | fixed |
 | [A member whose disk was corrupted was refused as a stranger](member-with-a-corrupt-disk-is-a-stranger.md) | broken promise | 3 | fixed |
 | [One failed read drops a replica of the commit that is set aside](one-failed-read-drops-a-replica-that-is-set-aside.md) | failed check | 3 | fixed |
@@ -83,7 +87,7 @@ Of 878 bugs, 856 are fixed and 22 are open.
 | bug | kind | rank | state |
 | --- | --- | --- | --- |
 | [A new or remote store is refused if the script has changed its dates and let go of the Dataset](a-new-store-with-dates-of-the-scripts-own-is-refused.md) | broken promise | 3 | open |
-| [Appended hours are stored as fractions of the record's days](appended-hours-are-stored-as-fractions-of-days.md) | wrong answer | 3 | open |
+| [A replaced store passes if the script has reduced its dates away, and kept nothing that has them](a-replaced-store-passes-if-nothing-remembers-its-dates.md) | unnoticed change | 3 | open |
 | [After arithmetic or a renaming, the census took nominal axes, or another field's map, for the grid](a-computed-dataset-falls-back-to-nominal-axes.md) | wrong answer | 1 | fixed |
 | [A pool reads the file that has replaced an open one](a-pool-reads-the-file-that-replaced-an-open-one.md) | wrong answer | 1 | fixed |
 | [A rotated pole was taken for the true one](a-rotated-pole-is-taken-for-the-true-one.md) | wrong answer | 1 | fixed |
@@ -122,6 +126,7 @@ Of 878 bugs, 856 are fixed and 22 are open.
 | [After `ds.uo * ds.mask`, the census turned velocities twice, or took centimetres for metres](a-masked-dataset-is-turned-twice.md) | wrong answer | 2 | fixed |
 | [A pool reads a store in the client's memory as empty](a-pool-reads-a-store-in-the-clients-memory-as-empty.md) | wrong answer | 2 | fixed |
 | [A file of h5netcdf that was opened again after a 503 hung its reader](a-repeated-opening-by-h5netcdf-hangs.md) | broken promise | 2 | fixed |
+| [A store that had moved on gave new cells under old months, if time was reduced away](a-replaced-store-passes-once-time-is-reduced-away.md) | wrong answer | 2 | fixed |
 | [A mask that ran the other way was applied by index](a-reversed-mask-is-applied-by-index.md) | wrong answer | 2 | fixed |
 | [A short first step in time ended all tracks](a-short-first-step-ends-all-tracks.md) | wrong answer | 2 | fixed |
 | [A fold was not seen after a stride, or along a column](a-thinned-or-transposed-fold-is-not-seen.md) | wrong answer | 2 | fixed |
@@ -207,11 +212,13 @@ Of 878 bugs, 856 are fixed and 22 are open.
 | [A remote store that a package opened for a callback was not watched](a-remote-store-that-a-package-opens-is-not-watched.md) | wrong answer | 3 | fixed |
 | [A remote store that only a callback opened was refused if it grew](a-remote-store-that-grows-under-a-callback-is-refused.md) | broken promise | 3 | fixed |
 | [A remote store that only a callback opened could change or lose chunks](a-remote-store-that-only-a-callback-opens-is-not-watched.md) | wrong answer | 3 | fixed |
+| [A selection of times misses a misplaced file of a long record](a-selection-of-times-misses-a-misplaced-file.md) | wrong answer | 3 | fixed |
 | [The census of one snapshot of a store that has depth first took its levels for snapshots](a-snapshot-of-a-file-with-depth-first-takes-depth-for-time.md) | wrong answer | 3 | fixed |
 | [A store that was opened before Blockwork was imported can get its old dates](a-store-opened-before-the-import-is-judged-by-its-dates.md) | wrong answer | 3 | fixed |
 | [A store that a callback opened again was not watched](a-store-that-a-callback-opens-again-is-not-watched.md) | wrong answer | 3 | fixed |
 | [A store that only Zarr reads got its old dates if it was opened before the import](a-store-with-a-token-that-was-opened-before-the-import-gets-old-dates.md) | wrong answer | 3 | fixed |
 | [The census refused a remote store that has only consolidated metadata](a-store-with-only-consolidated-metadata-is-refused.md) | broken promise | 3 | fixed |
+| [A track with a missing time has a speed of almost 0](a-track-with-a-missing-time-has-a-speed.md) | wrong answer | 3 | fixed |
 | [A velocity that was named alone got the partner of another](a-velocity-named-alone-gets-the-partner-of-another.md) | wrong answer | 3 | fixed |
 | [A pattern on a web server dropped files whose names have a colon](a-web-pattern-drops-names-with-colons.md) | wrong answer | 3 | fixed |
 | [A writable memory map that callbacks only read could change unseen](a-writable-map-that-callbacks-only-read-is-not-watched.md) | wrong answer | 3 | fixed |
@@ -221,6 +228,8 @@ Of 878 bugs, 856 are fixed and 22 are open.
 | [A writable memory map that is handed on can change unseen after loading](an-array-that-is-open-for-writing-can-change-after-loading.md) | wrong answer | 3 | fixed |
 | [A Zarr array with `#` or `%` in its name was not found on a web server](an-array-whose-name-needs-escaping-is-not-found-on-the-web.md) | broken promise | 3 | fixed |
 | [With an untested version of xarray, a job lost the masks of Dask's chunks](an-untested-xarray-drops-the-mask-of-dask.md) | wrong answer | 3 | fixed |
+| [Another calendar or a stacked axis raised an error on a new store](another-calendar-or-a-stacked-axis-crashes-the-comparison.md) | crash | 3 | fixed |
+| [Appended hours are stored as fractions of the record's days](appended-hours-are-stored-as-fractions-of-days.md) | wrong answer | 3 | fixed |
 | [A NetCDF-4 file with a backslash in its path was called damaged](backslash-in-a-path-makes-a-file-damaged.md) | broken promise | 3 | fixed |
 | [Callbacks that open a growing remote store can see it at two lengths](callbacks-see-a-growing-store-at-two-lengths.md) | wrong answer | 3 | fixed |
 | [A stagger, or another region, was missed if the sampled rows lacked coordinates](census-misses-a-stagger-outside-its-sample.md) | wrong answer | 3 | fixed |
@@ -253,12 +262,14 @@ Of 878 bugs, 856 are fixed and 22 are open.
 | [A file of a few kilobytes took all memory](small-file-takes-all-memory.md) | crash | 3 | fixed |
 | [Some changes to the files of tasks go unseen](some-changes-to-the-files-of-tasks-go-unseen.md) | wrong answer | 3 | fixed |
 | [Some files of five axes are refused, although one axis has length 1](some-files-of-five-axes-are-refused.md) | lesser fault | 3 | fixed |
+| [The census misses some holes in 2-D coordinates](the-census-misses-some-holes-in-2d-coordinates.md) | wrong answer | 3 | fixed |
 | [Eastward velocities were taken to point along x, whatever their `grid_mapping` said](the-grid-mapping-of-eastward-velocities-is-not-read.md) | wrong answer | 3 | fixed |
 | [The metadata of a remote store that only a callback opened could change unseen](the-metadata-of-a-callbacks-remote-store-is-not-compared.md) | wrong answer | 3 | fixed |
 | [The line of progress counts each cell of a local file twice](the-progress-line-counts-each-cell-twice.md) | lesser fault | 3 | fixed |
 | [Whether the census refused packed land depended on the blocks](the-refusal-of-packed-land-depends-on-the-blocks.md) | wrong answer | 3 | fixed |
 | [Files that programs read for a mean before the job are not watched](the-script-does-not-see-what-its-tasks-programs-read.md) | wrong answer | 3 | fixed |
 | [`tracks` named the wrong cause for a catalog that was saved again](tracks-blames-the-calendar-for-a-spreadsheet.md) | broken promise | 3 | fixed |
+| [`tracks` refuses a CSV with ids such as 3.0, or with empty rows](tracks-refuses-a-csv-with-real-ids-or-empty-rows.md) | lesser fault | 3 | fixed |
 | [`link/../x.nc` named another file than it does for the system](two-dots-after-a-link-name-another-file.md) | wrong answer | 3 | fixed |
 | [Uneven levels, of which one was empty, were refused as an outer join](uneven-levels-are-taken-for-an-outer-join.md) | broken promise | 3 | fixed |
 
@@ -266,9 +277,6 @@ Of 878 bugs, 856 are fixed and 22 are open.
 
 | bug | kind | rank | state |
 | --- | --- | --- | --- |
-| [On FUSE, a machine that joins a job on a new host replaces a later output](a-new-host-replaces-a-later-output-on-fuse.md) | lost data | 2 | open |
-| [An append takes a late snapshot for one without eddies](a-late-snapshot-passes-for-one-without-eddies.md) | wrong answer | 3 | open |
-| [Under `blockwork node`, an append with nothing new computes the last one again](a-node-repeats-the-last-append.md) | lesser fault | 3 | open |
 | [An append that woke late cut a later one back](a-late-append-cuts-a-later-one-back.md) | lost data | 1 | fixed |
 | [A pool that is started again replaces a later output](a-restarted-pool-replaces-a-later-output.md) | lost data | 1 | fixed |
 | [A result is read from the file that it has replaced](a-result-is-read-from-the-file-that-it-replaced.md) | wrong answer | 1 | fixed |
@@ -297,9 +305,12 @@ Of 878 bugs, 856 are fixed and 22 are open.
 | [A damaged draft was published](a-damaged-draft-is-published.md) | wrong answer | 2 | fixed |
 | [A failed read put the seal over a store's metadata](a-failed-read-puts-the-seal-over-a-stores-metadata.md) | wrong answer | 2 | fixed |
 | [An append that is killed, or collides with another, blocks the next](a-killed-append-blocks-the-next.md) | broken promise | 2 | fixed |
+| [A killed `compute` blocks its record of Zarr in a bucket](a-killed-compute-blocks-its-record-in-a-bucket.md) | broken promise | 2 | fixed |
+| [On FUSE, a machine that joins a job on a new host replaces a later output](a-new-host-replaces-a-later-output-on-fuse.md) | lost data | 2 | fixed |
 | [`write_by_rename` in a stalled `finish` replaced a newer file](a-stalled-finish-overwrites-newer-work.md) | lost data | 2 | fixed |
 | [A value becomes NetCDF's default fill](a-value-becomes-netcdfs-default-fill.md) | wrong answer | 2 | fixed |
 | [An append drops the encoding of coordinates](an-append-drops-the-encoding-of-coordinates.md) | broken promise | 2 | fixed |
+| [An append that begins at the last snapshot fails after a gap in the dates](an-append-fails-after-a-gap-in-the-dates.md) | broken promise | 2 | fixed |
 | [An append of only text replaces another job's part](an-append-of-only-text-replaces-another-jobs-part.md) | lost data | 2 | fixed |
 | [An append rounds reals to a record of integers with a fill value](an-append-rounds-reals-to-integers-with-a-fill-value.md) | wrong answer | 2 | fixed |
 | [Without extended attributes, an unchanged catalog is called changed](an-unchanged-catalog-is-called-changed-on-nfs.md) | broken promise | 2 | fixed |
@@ -325,18 +336,24 @@ Of 878 bugs, 856 are fixed and 22 are open.
 | [A failed write while NetCDF closed a file crashed the writer](a-failed-write-while-netcdf-closes-crashes-the-writer.md) | crash | 3 | fixed |
 | [In C++, a field that is declared with the attributes of a packed variable is unpacked twice](a-field-written-in-cpp-is-unpacked-twice.md) | wrong answer | 3 | fixed |
 | [A policy that forbids only the output's own key is noticed only when the job is done](a-forbidden-key-is-noticed-only-at-the-end.md) | lesser fault | 3 | fixed |
+| [An append takes a late snapshot for one without eddies](a-late-snapshot-passes-for-one-without-eddies.md) | wrong answer | 3 | fixed |
 | [A holder that returns alone does not say that the output was published elsewhere](a-lone-holder-does-not-say-that-the-output-exists.md) | lesser fault | 3 | fixed |
 | [A machine that woke after the job had ended left staged pieces in the bucket](a-machine-that-wakes-leaves-staged-pieces.md) | broken promise | 3 | fixed |
 | [In Zarr, a NaN among the missing values leaves the others unmasked](a-nan-among-missing-values-unmasks-the-others.md) | wrong answer | 3 | fixed |
+| [Under `blockwork node`, an append with nothing new computes the last one again](a-node-repeats-the-last-append.md) | lesser fault | 3 | fixed |
 | [A staged piece that the store takes after the last clean-up stays in the bucket](a-piece-in-flight-is-left-in-a-bucket.md) | broken promise | 3 | fixed |
 | [A machine whose name another host has taken says that the result is lost](a-replaced-machine-takes-itself-for-a-holder.md) | broken promise | 3 | fixed |
 | [In C++, real numbers that a program had scaled on purpose were refused](a-scale-of-a-programs-own-is-refused.md) | broken promise | 3 | fixed |
 | [A small result cannot be written if Zarr is set to version 2](a-small-result-follows-zarrs-default-version.md) | broken promise | 3 | fixed |
+| [One stalled reply to the completion of an upload fails the job](a-stalled-completion-is-not-repeated.md) | broken promise | 3 | fixed |
 | [A stalled writer whose ledger was lost replaced the next run's output](a-stalled-writer-of-a-lost-ledger-replaces-the-output.md) | wrong answer | 3 | fixed |
 | [Where deletes have no conditions, `finish` cannot add its array a second time](a-tombstone-that-stays-blocks-an-added-array.md) | broken promise | 3 | fixed |
 | [On NFS, a writer puts back the output that it has replaced](a-writer-puts-back-what-it-has-replaced.md) | broken promise | 3 | fixed |
+| [An append is refused if its catalog is published while it plans](an-append-is-refused-if-its-catalog-changes-as-it-plans.md) | lesser fault | 3 | fixed |
 | [An append leaves the dates out of order](an-append-leaves-the-dates-out-of-order.md) | lesser fault | 3 | fixed |
+| [An atlas for py-eddy-tracker calls a radius in km metres](an-atlas-calls-a-radius-in-km-metres.md) | wrong answer | 3 | fixed |
 | [An attribute's name fails a NetCDF output only after the job has run](an-attributes-name-fails-netcdf-after-the-job.md) | broken promise | 3 | fixed |
+| [A record of 66255f74 that has missing text refuses every append](an-earlier-record-with-missing-text-is-not-extended.md) | broken promise | 3 | fixed |
 | [In Zarr, an infinity among the missing values leaves the others unmasked](an-infinity-among-missing-values-unmasks-the-others.md) | wrong answer | 3 | fixed |
 | [An output inside another is refused only at the end](an-output-inside-another-is-refused-only-at-the-end.md) | lesser fault | 3 | fixed |
 | [An output inside a Parquet folder is refused only after the job's work](an-output-inside-parquet-is-refused-late.md) | lesser fault | 3 | fixed |
@@ -358,6 +375,7 @@ Of 878 bugs, 856 are fixed and 22 are open.
 | [A variable that NetCDF stores under another name fails the job](netcdf-stores-a-variable-under-another-name.md) | broken promise | 3 | fixed |
 | [xarray reads fill values from a store in a bucket that was replaced after it was opened](open-store-in-a-bucket-turns-to-nan.md) | wrong answer | 3 | fixed |
 | [A copy that a server finishes two jobs late changes a store in a bucket](slow-copy-lands-on-a-later-store.md) | wrong answer | 3 | fixed |
+| [Some written numbers are still hidden or rounded by readers](some-written-numbers-are-hidden-or-rounded-by-readers.md) | wrong answer | 3 | fixed |
 | [A published output in stripes is not written again if its writer is resumed after the other machines](stripe-holders-leave-before-a-late-writer.md) | broken promise | 3 | fixed |
 | [Tombstones spoiled an array that `finish` added to a store in a bucket](tombstones-spoil-an-array-that-finish-adds.md) | crash | 3 | fixed |
 | [Two outputs that are one file fail only after the job has run](two-outputs-behind-a-link-fail-late.md) | broken promise | 3 | fixed |
@@ -368,14 +386,13 @@ Of 878 bugs, 856 are fixed and 22 are open.
 
 | bug | kind | rank | state |
 | --- | --- | --- | --- |
-| [Several machines refuse a job that began on one, if its input is on a local disk](a-fleet-refuses-a-job-that-began-on-one-machine.md) | broken promise | 3 | open |
-| [A pool copies a value that a callback compares by its identity](a-pool-copies-a-value-that-is-compared-by-identity.md) | wrong answer | 3 | open |
 | [A set of strings that a callback makes itself has another order on a pool, and in a resume](a-set-that-a-callback-makes-has-another-order.md) | unnoticed change | 3 | open |
 | [An undeclared file that is edited during a launch is not noticed](an-undeclared-file-that-is-edited-during-a-launch-is-not-noticed.md) | unnoticed change | 3 | open |
 | [A resume confuses two jobs with one fingerprint if the program skips the first](jobs-with-one-fingerprint-are-confused-if-one-is-skipped.md) | wrong answer | 3 | open |
 | [Only one machine knew which file a finished job had read, and another gave the old result](a-finished-jobs-notes-were-known-to-one-machine.md) | wrong answer | 1 | fixed |
 | [A resume gives a job the result of one that the script has skipped](a-job-gets-the-result-of-a-skipped-one.md) | wrong answer | 1 | fixed |
 | [A machine whose ledger is mounted late passes for one of the first launch](a-late-mount-gives-the-ticket-of-the-first-launch.md) | wrong answer | 1 | fixed |
+| [A new field of `job.json` made the last release's stores look damaged](a-new-field-makes-an-old-store-look-damaged.md) | broken promise | 1 | fixed |
 | [A pool has two copies of a module's object](a-pool-has-two-copies-of-a-modules-object.md) | wrong answer | 1 | fixed |
 | [A pool runs a module that has changed since the client loaded it](a-pool-runs-code-that-the-client-has-not-loaded.md) | wrong answer | 1 | fixed |
 | [A pool gives each variable the mean of another](a-pool-walks-a-set-in-another-order.md) | wrong answer | 1 | fixed |
@@ -401,18 +418,23 @@ Of 878 bugs, 856 are fixed and 22 are open.
 | [A resume mixed two values of another library's object](resume-mixes-two-values-of-a-variable.md) | wrong answer | 1 | fixed |
 | [A resume published a table with its columns swapped](resume-publishes-old-pieces-as-another-output.md) | wrong answer | 1 | fixed |
 | [A resume of a C++ job never compared the steps that follow a loop](the-step-after-a-loop-is-never-compared.md) | wrong answer | 1 | fixed |
+| [`reduce` and `compute` of an unnamed array of Dask could not be resumed](a-call-on-an-unnamed-array-of-dask-is-not-resumed.md) | broken promise | 2 | fixed |
 | [A script that had started a cluster of Dask could not be resumed](a-cluster-of-dask-in-the-script-refuses-a-resume.md) | broken promise | 2 | fixed |
 | [A finished job's old result was given after a change to a dead machine's file, or to another machine's variable](a-finished-job-forgets-a-dead-machines-files-and-anothers-variables.md) | wrong answer | 2 | fixed |
 | [A finished job's old result is given by the machines that had not read the changed file](a-finished-job-is-refused-only-where-its-file-was-read.md) | wrong answer | 2 | fixed |
 | [A `--from-start` that was ended at once let the next resume mix old and new](a-from-start-that-is-killed-hides-a-change.md) | wrong answer | 2 | fixed |
+| [A later launch drops a commit that is set aside, without a word](a-later-launch-drops-a-commit-that-is-set-aside.md) | broken promise | 2 | fixed |
 | [A NetCDF result in a bucket could not be the input of the next call](a-netcdf-result-in-a-bucket-cannot-feed-the-next-call.md) | broken promise | 2 | fixed |
 | [New input in `L2` was missed if the job wrote like names in `L3`](a-numbered-folder-of-input-is-taken-for-output.md) | wrong answer | 2 | fixed |
 | [A job failed if a callback or an argument held a string from a NumPy array](a-numpy-string-fails-the-fingerprint.md) | crash | 2 | fixed |
 | [A resume missed that a path led to another file than before](a-path-leads-to-another-file-and-resume-misses-it.md) | wrong answer | 2 | fixed |
 | [A pool ignores `np.errstate` in a call of the library](a-pool-ignores-the-clients-settings.md) | broken promise | 2 | fixed |
 | [A pool misses a module's setting that is read by `getattr`](a-pool-misses-a-setting-that-is-read-by-getattr.md) | wrong answer | 2 | fixed |
+| [A pool repeats the draws of a generator that a script gave to a module, or that has no name](a-pool-repeats-the-draws-of-a-generator-that-it-cannot-place.md) | wrong answer | 2 | fixed |
 | [A machine that returned stopped a sound script, for a change after its job had finished](a-returning-machine-stops-a-script-for-a-later-change.md) | broken promise | 2 | fixed |
 | [A sampled state was written past the end of its buffer](a-sampled-state-overruns-its-buffer.md) | crash | 2 | fixed |
+| [A script that enters a new folder in each run cannot be resumed](a-script-that-enters-a-new-folder-is-not-resumed.md) | broken promise | 2 | fixed |
+| [A set has another order if it is reached through a library's object, a method or a keyword](a-set-that-is-passed-on-has-another-order.md) | wrong answer | 2 | fixed |
 | [A setting was missed because a part of its name seemed to describe the machine](a-setting-is-missed-for-a-part-of-its-name.md) | wrong answer | 2 | fixed |
 | [A machine that stalled through a `--from-start` joined it with old values](a-stalled-machine-joins-a-from-start-with-its-caches.md) | wrong answer | 2 | fixed |
 | [A callback's temporary file hid a change to the numbered input beside it](a-temporary-file-hides-a-change-to-numbered-input.md) | wrong answer | 2 | fixed |
@@ -460,16 +482,21 @@ Of 878 bugs, 856 are fixed and 22 are open.
 | [A machine takes its own copy for a change, if that was staged after another machine had started](a-copy-that-is-staged-late-is-taken-for-a-change.md) | broken promise | 3 | fixed |
 | [A job whose callback names a `dask.delayed` could not be resumed](a-delayed-call-has-another-fingerprint-each-time.md) | broken promise | 3 | fixed |
 | [A file from the second before the script began could vanish unnoticed](a-file-from-just-before-the-script-may-vanish.md) | wrong answer | 3 | fixed |
+| [Several machines refuse a job that began on one, if its input is on a local disk](a-fleet-refuses-a-job-that-began-on-one-machine.md) | broken promise | 3 | fixed |
 | [A job that ended without its notes gave its old result after a change](a-job-that-ends-without-its-notes-gives-its-old-result.md) | wrong answer | 3 | fixed |
 | [What a callback had left in its temporary folder refused a resume](a-leftover-temporary-folder-refuses-a-resume.md) | broken promise | 3 | fixed |
 | [A machine leaves a `--from-start` that it was given too](a-machine-leaves-a-from-start-that-it-was-given-too.md) | broken promise | 3 | fixed |
 | [A machine that had missed a `--from-start` withdrew another's report of a change](a-machine-that-missed-from-start-withdraws-reports.md) | wrong answer | 3 | fixed |
+| [A script that maps a new file for writing cannot be resumed](a-map-of-a-new-file-is-not-resumed.md) | broken promise | 3 | fixed |
 | [A memory map that callbacks fill by way of a helper or a dict is taken for input](a-map-that-a-helper-fills-is-taken-for-input.md) | broken promise | 3 | fixed |
 | [A late module was missed under `PYTHONPYCACHEPREFIX`](a-module-is-missed-if-its-bytecode-is-elsewhere.md) | wrong answer | 3 | fixed |
 | [A namelist that named the script's new working directory refused a resume](a-namelist-in-a-new-working-directory-refuses-a-resume.md) | broken promise | 3 | fixed |
 | [A job that names a `numba.stencil` raises a TypeError](a-numba-stencil-fails-the-fingerprint.md) | crash | 3 | fixed |
 | [A package's own start time was taken for a setting](a-packages-own-start-time-is-taken-for-a-setting.md) | broken promise | 3 | fixed |
+| [A pool adds the cells of a strided array in another order](a-pool-adds-a-strided-array-in-another-order.md) | wrong answer | 3 | fixed |
+| [A pool copies a value that a callback compares by its identity](a-pool-copies-a-value-that-is-compared-by-identity.md) | wrong answer | 3 | fixed |
 | [A pool drops an attribute that the script has set on a DataFrame](a-pool-drops-an-attribute-of-a-table.md) | wrong answer | 3 | fixed |
+| [A pool refuses a subclass of DataFrame that has `_metadata`](a-pool-refuses-a-subclass-of-dataframe.md) | broken promise | 3 | fixed |
 | [On a busy host, a returning machine's report still stopped a sound C++ job](a-question-to-the-trials-that-comes-in-parts-stops-a-sound-job.md) | broken promise | 3 | fixed |
 | [A removed file that the job had made again refused a later resume](a-removed-file-that-the-job-made-again-refuses-a-resume.md) | broken promise | 3 | fixed |
 | [One machine's report stops a sound job if each has its own copy of a large file that callbacks read](a-report-about-own-copies-stops-a-sound-job.md) | broken promise | 3 | fixed |
@@ -480,11 +507,13 @@ Of 878 bugs, 856 are fixed and 22 are open.
 | [A script that imports `ipykernel` could not be resumed](a-script-that-imports-ipykernel-cannot-be-resumed.md) | broken promise | 3 | fixed |
 | [A script that began before a `--from-start` joins it with what it had cached](a-script-that-predates-a-from-start-joins-with-its-caches.md) | wrong answer | 3 | fixed |
 | [A search in a `while` loop was taken for a wait](a-search-in-a-while-loop-is-taken-for-a-wait.md) | wrong answer | 3 | fixed |
+| [A script with `PYTHONHASHSEED` could still get two orders of a set](a-seed-does-not-always-give-one-order.md) | wrong answer | 3 | fixed |
 | [A C++ job of half a second took over ten](a-short-cpp-job-waits-for-needless-trials.md) | broken promise | 3 | fixed |
 | [An unchanged C++ job that is not deterministic can still be refused](a-step-that-repeats-a-rare-value-is-refused.md) | broken promise | 3 | fixed |
 | [A resume mixes two captured values, or refuses an unchanged job, if a callback needs a link that it makes](a-trial-does-not-find-the-link-that-it-made.md) | wrong answer | 3 | fixed |
 | [A variable was missed if it came from a copy of the environment, or by a template](a-variable-from-a-copy-of-the-environment-is-missed.md) | wrong answer | 3 | fixed |
 | [A wiped machine takes its own value of a variable for a change](a-wiped-machine-takes-its-own-variable-for-a-change.md) | broken promise | 3 | fixed |
+| [Another version's ledger or pool is only called unreadable](another-versions-ledger-is-only-called-unreadable.md) | lesser fault | 3 | fixed |
 | [Two examples could not be resumed](examples-rewrite-their-input.md) | broken promise | 3 | fixed |
 | [A machine took an old index from the ledger, and passed the old result for its own](finished-job-is-judged-by-an-old-index.md) | wrong answer | 3 | fixed |
 | [`--from-start` mixed old and new if the first launcher died just before it could obey](from-start-mixes-old-and-new-if-the-first-launcher-dies.md) | wrong answer | 3 | fixed |
@@ -505,11 +534,9 @@ Of 878 bugs, 856 are fixed and 22 are open.
 
 | bug | kind | rank | state |
 | --- | --- | --- | --- |
+| [A resumed script reads ahead in a record that `compute` has extended](a-resumed-script-reads-ahead-in-a-record-of-compute.md) | wrong answer | 2 | open |
 | [SIGTERM to every process loses the work since the last commit if callbacks run programs](sigterm-to-every-process-loses-work-if-callbacks-run-programs.md) | broken promise | 2 | open |
-| [A requeued batch script fails at the first of two finished appends](a-requeued-script-fails-at-an-earlier-append.md) | broken promise | 3 | open |
-| [A script that writes a catalog and then appends to it cannot be resumed](a-script-is-not-resumed-after-it-extends-its-own-catalog.md) | broken promise | 3 | open |
 | [On separate machines, a script cannot be resumed if a job has read its record between two appends](a-script-with-a-job-between-two-appends-is-not-resumed.md) | broken promise | 3 | open |
-| [Under Slurm, a script fails if its machine stalls while the script's own code writes NetCDF](a-stall-while-a-script-writes-netcdf-fails-it.md) | broken promise | 3 | open |
 | [A stalled writer of a dropped start replaced the output](a-stalled-writer-of-a-dropped-start-replaces-the-output.md) | wrong answer | 1 | fixed |
 | [The resume that nodes advised ran a program's first job on the commit of its second](advised-resume-of-a-later-job-runs-the-first-on-its-commit.md) | wrong answer | 1 | fixed |
 | [A new run was given the results in an earlier run's `--jobs-dir`](an-old-jobs-dir-feeds-a-new-run.md) | wrong answer | 1 | fixed |
@@ -541,6 +568,8 @@ Of 878 bugs, 856 are fixed and 22 are open.
 | [On local machines, an output that was removed stranded a reader that had been stopped or killed](a-removed-store-strands-its-stopped-reader.md) | lost data | 2 | fixed |
 | [A requeued batch script fails at one of its calls](a-requeued-script-fails-at-one-of-its-calls.md) | broken promise | 2 | fixed |
 | [On separate machines, a resume did not check the census's map, nor some outputs of `bw.reduce`](a-resume-on-nodes-passes-over-files-that-are-written-whole.md) | wrong answer | 2 | fixed |
+| [A resumed append returns the rows of other files](a-resumed-append-returns-the-rows-of-another-branch.md) | wrong answer | 2 | fixed |
+| [A resumed script computes from a record that it extended later](a-resumed-script-reads-a-record-that-is-ahead.md) | wrong answer | 2 | fixed |
 | [On separate machines, an output that a resume wrote again stranded the job that read it](a-rewritten-output-strands-a-job-on-nodes.md) | lost data | 2 | fixed |
 | [A script that was started again on new stores exited with 0, though its last output was gone](a-script-exits-with-0-without-its-last-output.md) | broken promise | 2 | fixed |
 | [A script that stops just after an append is not resumed](a-script-is-not-resumed-just-after-an-append.md) | broken promise | 2 | fixed |
@@ -594,15 +623,19 @@ Of 878 bugs, 856 are fixed and 22 are open.
 | [A refused resume on more nodes raised for good the count that a resume needs](a-refused-resume-raises-the-count-of-nodes.md) | broken promise | 3 | fixed |
 | [On separate machines, a launch that had been refused misled later resumes](a-refused-skip-misleads-later-resumes-on-nodes.md) | lost data | 3 | fixed |
 | [If a script renames an output that the next job reads, one resuming machine can be refused](a-renamed-output-is-unknown-to-a-machine-that-waited.md) | broken promise | 3 | fixed |
+| [A requeued batch script fails at the first of two finished appends](a-requeued-script-fails-at-an-earlier-append.md) | broken promise | 3 | fixed |
 | [A writer with a folder of its own cannot rejoin its script if it was killed just after it had published](a-restarted-writer-takes-its-own-file-for-anothers.md) | broken promise | 3 | fixed |
 | [After `--jobs-dir` is restored to before a `--from-start`, the next one fails](a-restored-jobs-dir-needs-from-start-twice.md) | broken promise | 3 | fixed |
 | [In a resumed script, `compute(append_dim=)` also returned what later calls had appended](a-resumed-append-returns-later-parts-too.md) | wrong answer | 3 | fixed |
 | [A script that ends well in a resume keeps its folder](a-resumed-script-keeps-its-folder.md) | lesser fault | 3 | fixed |
 | [A machine that returned as its script ended took an output on another's disk for gone](a-returning-machine-calls-the-last-output-gone.md) | broken promise | 3 | fixed |
+| [A script that writes a catalog and then appends to it cannot be resumed](a-script-is-not-resumed-after-it-extends-its-own-catalog.md) | broken promise | 3 | fixed |
 | [A script that resumed itself after a stall found its standard input used up](a-script-that-resumes-itself-finds-its-input-used-up.md) | wrong answer | 3 | fixed |
 | [A script that never makes its finished job again is refused, if no later job had begun](a-script-that-skips-its-latest-job-is-refused.md) | broken promise | 3 | fixed |
 | [A script whose forked children have made calls is not resumed](a-script-with-calls-in-children-is-not-resumed.md) | broken promise | 3 | fixed |
 | [A second SIGTERM killed a census that had just stopped waiting for its ledger](a-second-sigterm-takes-the-last-message.md) | broken promise | 3 | fixed |
+| [A slow machine takes a finished append for the same call after it](a-slow-machine-takes-a-finished-append-for-a-later-call.md) | broken promise | 3 | fixed |
+| [Under Slurm, a script failed if its machine stalled while the script's own code wrote NetCDF](a-stall-while-a-script-writes-netcdf-fails-it.md) | broken promise | 3 | fixed |
 | [A stalled writer with a folder of its own took its own file for a later job's](a-stalled-writer-takes-its-own-file-for-anothers.md) | broken promise | 3 | fixed |
 | [A start was taken for begun before it had passed over a lost one](a-start-is-taken-for-begun-before-it-has-passed-over-a-lost-one.md) | broken promise | 3 | fixed |
 | [A job that was stopped waited 45 s to hash input whose storage hung](a-stopped-job-waits-to-hash-hung-input.md) | hang | 3 | fixed |
@@ -616,6 +649,7 @@ Of 878 bugs, 856 are fixed and 22 are open.
 | [`bw.census` failed under `--check`](census-from-python-fails-under-check.md) | broken promise | 3 | fixed |
 | [A resumed script waited for a finished job's ledger without a word, and ignored Ctrl-C](ctrl-c-is-ignored-while-a-finished-jobs-ledger-is-silent.md) | hang | 3 | fixed |
 | [Ctrl-C was lost if it came just as a Python job started its machines](ctrl-c-is-lost-as-a-job-starts.md) | broken promise | 3 | fixed |
+| [Ctrl-C killed a Python job that was publishing, and no command was named](ctrl-c-kills-a-script-that-is-publishing.md) | broken promise | 3 | fixed |
 | [A new store waited for ever for an earlier version's ledger in etcd or a bucket](earlier-ledger-in-etcd-or-a-bucket-is-waited-for.md) | hang | 3 | fixed |
 | [On nodes with `--jobs-dir`, `--from-start` was always ignored](from-start-is-always-ignored-with-jobs-dir.md) | broken promise | 3 | fixed |
 | [Stores from before a `--from-start` ignored the next one in silence](from-start-is-ignored-in-silence-by-old-stores.md) | broken promise | 3 | fixed |
@@ -685,10 +719,11 @@ Of 878 bugs, 856 are fixed and 22 are open.
 
 | bug | kind | rank | state |
 | --- | --- | --- | --- |
-| [A call that is sent while all of a pool's machines are stalled fails](a-call-that-is-sent-during-a-stall-of-the-pool-fails.md) | broken promise | 3 | open |
 | [A standby that is paused for a moment loses the coordinator's role to the next in line](a-paused-standby-loses-the-role-to-the-next-in-line.md) | broken promise | 3 | open |
-| [A replica that fetches one piece at a time is not repaired within the checker's limit](a-repair-of-one-piece-at-a-time-is-slow.md) | failed check | 3 | open |
-| [If all machines get notice and a window outlasts the grace, none is told that it may stop](a-window-that-outlasts-the-grace-gets-no-verdict.md) | failed check | 3 | open |
+| [A commit that is replaced just before the job's end stays on the disk while the output is written](a-commit-that-is-replaced-just-before-the-end-stays.md) | failed check | 4 | open |
+| [A paused job may go back to its input just as a holder's disk can be read again](a-job-goes-back-just-as-a-disk-can-be-read-again.md) | failed check | 4 | open |
+| [A sliding job on one machine may still say that it waits for room after it has committed again](a-pause-for-room-outlasts-a-commit.md) | failed check | 4 | open |
+| [A repair whose answer was lost waits out a congestion that has ended](a-repair-waits-out-a-congestion-that-has-ended.md) | failed check | 4 | open |
 | [A network that dropped large packets was never noticed](black-hole-between-replica-partners-is-never-noticed.md) | hang | 1 | fixed |
 | [A coordinator that could not write the ledger was never replaced](coordinator-that-cannot-write-the-ledger-is-never-replaced.md) | hang | 1 | fixed |
 | [On Debian, `--listen $(hostname)` left the job on one machine](debians-host-name-leaves-the-job-on-one-machine.md) | broken promise | 1 | fixed |
@@ -723,6 +758,7 @@ Of 878 bugs, 856 are fixed and 22 are open.
 | [Workers that died outside callbacks were restarted for ever](workers-that-die-outside-callbacks-are-restarted-for-ever.md) | hang | 2 | fixed |
 | [A blocked worker was shown as a lack of room](a-blocked-worker-is-shown-as-a-lack-of-room.md) | broken promise | 3 | fixed |
 | [A job inside a callback never ended](a-call-of-the-library-in-a-callback-never-ends.md) | hang | 3 | fixed |
+| [A call that is sent while all of a pool's machines are stalled fails](a-call-that-is-sent-during-a-stall-of-the-pool-fails.md) | broken promise | 3 | fixed |
 | [A probe that is collected as garbage makes a sound disk look failed](a-collected-probe-makes-a-sound-disk-look-failed.md) | broken promise | 3 | fixed |
 | [A holder that failed at once, and was started again and again, kept the sound one from publishing](a-holder-that-keeps-failing-starves-the-sound-one.md) | hang | 3 | fixed |
 | [A holder with an empty disk drew the role to its side, again and again](a-holder-with-an-empty-disk-draws-the-role-to-its-side.md) | hang | 3 | fixed |
@@ -742,14 +778,17 @@ Of 878 bugs, 856 are fixed and 22 are open.
 | [A pause for lack of room is interrupted every two seconds](a-pause-for-room-is-interrupted-every-two-seconds.md) | failed check | 3 | fixed |
 | [Three pauses of the whole allocation failed a script, as "killed on 3 machines in turn"](a-pause-of-all-machines-is-taken-for-the-leaders-death.md) | broken promise | 3 | fixed |
 | [A program waits for ever if a result's holders are lost after it is published, and before they save a draft](a-published-result-without-a-draft-stops-a-program-for-ever.md) | hang | 3 | fixed |
+| [A replica that fetches one piece at a time is not repaired within the checker's limit](a-repair-of-one-piece-at-a-time-is-slow.md) | failed check | 3 | fixed |
 | [The result's second holder asks only the maker for a piece that the maker has lost](a-second-holder-asks-only-the-maker-for-a-lost-piece.md) | broken promise | 3 | fixed |
 | [A second signal kills a launcher that is ending, before it names the resume](a-second-signal-kills-a-launcher-that-is-ending.md) | broken promise | 3 | fixed |
 | [A stop in `finish` left the callbacks' programs running, if the script had hundreds of children](a-stop-in-finish-misses-programs-behind-many-children.md) | broken promise | 3 | fixed |
 | [The test of a ledger that takes no writes failed under a long path](a-test-of-a-full-ledger-fails-under-a-long-path.md) | broken promise | 3 | fixed |
 | [A trial of a callback outlives its launcher](a-trial-outlives-its-launcher.md) | broken promise | 3 | fixed |
+| [If all machines get notice and a window outlasts the grace, none is told that it may stop](a-window-that-outlasts-the-grace-gets-no-verdict.md) | failed check | 3 | fixed |
 | [A worker that spun outside any callback stalled the job for ever](a-worker-that-spins-stalls-the-job-for-ever.md) | hang | 3 | fixed |
 | [A program waited for ever if a result's only holder was lost just after it had published that](an-unconfirmed-draft-stops-a-program-for-ever.md) | hang | 3 | fixed |
 | [Once all of the sample had died, nobody could outvote a coordinator that was cut off](dead-sample-cannot-outvote-a-coordinator.md) | hang | 3 | fixed |
+| [A fleet that died in `finish` left a job that no later fleet would finish](equal-results-with-staged-pieces-count-as-different.md) | broken promise | 3 | fixed |
 | [After a failed start, the next one removed a `ledger` that was not its own](failed-start-removes-a-later-ledger.md) | lost data | 3 | fixed |
 | [After a failed start, the next one removed files that had been put inside `etcd/e0`](failed-start-removes-files-in-a-members-folder.md) | lost data | 3 | fixed |
 | [After a failed start, the next one still removes a `secret` or `etcd` that is not its own](failed-start-still-removes-what-has-its-names.md) | lost data | 3 | fixed |
@@ -759,12 +798,14 @@ Of 878 bugs, 856 are fixed and 22 are open.
 | [With only the nodes' ports open, a job got nowhere for very long](job-with-only-the-nodes-ports-open-gets-nowhere.md) | hang | 3 | fixed |
 | [A job that was killed before it had written `job.json` could not be started again](killed-before-job-json-is-written.md) | broken promise | 3 | fixed |
 | [A job that was killed while its etcd started could be neither run again nor resumed](killed-while-own-etcd-starts.md) | broken promise | 3 | fixed |
+| [Machines never joined over a round trip of two seconds](machines-never-join-over-a-round-trip-of-two-seconds.md) | broken promise | 3 | fixed |
 | [The machines outlived a launcher that was stopped while its job was published](machines-outlive-a-launcher-that-is-stopped-while-it-publishes.md) | broken promise | 3 | fixed |
 | [After SIGTERM, a job on one machine said that work was lost which it had saved](one-machine-says-that-saved-work-is-lost.md) | broken promise | 3 | fixed |
 | [A worker reopened the engine's own file read-only](own-file-is-reopened-as-the-programs.md) | broken promise | 3 | fixed |
 | [A pause of a minute while etcd started failed the job](pause-while-etcd-starts-fails-the-job.md) | broken promise | 3 | fixed |
 | [A program that a callback has started outlives a launcher that is killed](program-of-a-callback-outlives-a-killed-launcher.md) | broken promise | 3 | fixed |
 | [A repair chose the same broken link for ever](repair-keeps-choosing-a-broken-link.md) | hang | 3 | fixed |
+| [Repeated requests for a replica filled a slow link, and commits stopped](repeated-requests-fill-a-slow-link.md) | broken promise | 3 | fixed |
 | [A resumed launcher heeded no signal while it read back the notes of all earlier commits](sharing-notes-keeps-a-launcher-from-stopping.md) | broken promise | 3 | fixed |
 | [On a slow ledger, a job took nearly a minute to stop after SIGTERM](sigterm-outlasts-20-s-on-a-slow-ledger.md) | broken promise | 3 | fixed |
 | [Coordinators took turns for ever if placing the blocks was slow](slow-placement-makes-coordinators-take-turns-for-ever.md) | hang | 3 | fixed |
@@ -780,14 +821,19 @@ Of 878 bugs, 856 are fixed and 22 are open.
 | [Two bad machines failed a sound job](two-bad-machines-fail-a-sound-job.md) | broken promise | 3 | fixed |
 | [A new worker could outlive its launcher](worker-outlives-its-launcher.md) | broken promise | 3 | fixed |
 | [A worker that /proc did not show hung the job](worker-that-proc-does-not-show-hangs-the-job.md) | hang | 3 | fixed |
+| [Sound machines were evicted for connections that a healed partition had broken](a-healed-partition-is-blamed-on-sound-machines.md) | broken promise | 4 | fixed |
+| [A job went back before its 20 s had passed, although a node had just reached the ledger](a-job-counts-as-deserted-although-a-node-has-taken-over.md) | broken promise | 4 | fixed |
+| [A machine was evicted for hanging in a window that it had just finished](a-machine-is-evicted-as-it-finishes-a-long-window.md) | broken promise | 4 | fixed |
+| [`blockwork restart` said that the job would load its input, and went to the lasting copy](a-restart-names-the-input-but-goes-to-the-copy.md) | wrong message | 4 | fixed |
+| [A job asked for a second machine while two new ones waited to be admitted](a-second-machine-is-asked-for-while-two-are-there.md) | wrong message | 4 | fixed |
+| [A job asked for a second machine while that machine sat out its probation](a-start-waits-out-the-probation-of-its-second-machine.md) | broken promise | 4 | fixed |
 
 ## The answer is the analyst's own: states, masks, axes and random numbers
 
 | bug | kind | rank | state |
 | --- | --- | --- | --- |
-| [A `bw.Job` that its own callbacks name is never freed](a-job-that-its-callbacks-name-is-never-freed.md) | lesser fault | 3 | open |
-| [A sliding job can fail for a variable that its callbacks name but never read](a-sliding-job-is-refused-for-a-variable-that-it-does-not-read.md) | lesser fault | 3 | open |
 | [`groupby_bins` fails on a block of `apply` whose values all lie beyond the bins](groupby-bins-fails-on-a-block-beyond-the-bins.md) | broken promise | 3 | open |
+| [HDF5 crashes if a NetCDF file with text is opened beside a lazy result](hdf5-crashes-if-a-file-with-text-is-opened-twice.md) | crash | 3 | open |
 | [`combine=operator.add` kept only the years that all blocks had](a-combining-function-drops-labels.md) | wrong answer | 1 | fixed |
 | [A step of Dask that was named `transpose` was left out](a-dask-step-named-transpose-is-skipped.md) | wrong answer | 1 | fixed |
 | [A death changes the last digits of sums over an array whose axes were moved](a-death-changes-the-bits-of-a-transposed-state.md) | wrong answer | 1 | fixed |
@@ -804,6 +850,7 @@ Of 878 bugs, 856 are fixed and 22 are open.
 | [Two DataFrames in one state overwrite each other](dataframes-in-a-state-overwrite-each-other.md) | wrong answer | 1 | fixed |
 | [Gathered masked arrays lose their masks](gather-drops-the-mask.md) | wrong answer | 1 | fixed |
 | [A gathered DataFrame loses its index](gather-renumbers-the-rows.md) | wrong answer | 1 | fixed |
+| [Halos, ghosts and labels take the north fold for an edge](halos-and-labels-take-the-north-fold-for-an-edge.md) | wrong answer | 1 | fixed |
 | [Tracks jump over a gap, or rows come twice, if labelling skips or repeats a window](label-is-wrong-if-not-run-once-in-each-window.md) | wrong answer | 1 | fixed |
 | [With too little `depth`, `map_overlap` was wrong at the seam of a periodic dimension that was not divided](map-overlap-is-wrong-at-the-seam-of-a-whole-dimension.md) | wrong answer | 1 | fixed |
 | [A masked array of 64-bit integers is rounded, even if nothing is masked](masked-integers-are-rounded.md) | wrong answer | 1 | fixed |
@@ -814,6 +861,7 @@ Of 878 bugs, 856 are fixed and 22 are open.
 | [A function that gives cells to `write_field` draws the same numbers on every worker](workers-draw-the-same-random-numbers.md) | wrong answer | 1 | fixed |
 | [A Dataset in cm/s that was loaded or chunked had another catalog than its files](a-copy-converts-centimetres-unlike-its-files.md) | wrong answer | 2 | fixed |
 | [A long lazy formula takes several times `--memory`](a-long-formula-outgrows-the-memory.md) | crash | 2 | fixed |
+| [`apply` weighted the mean of a box by gaps outside it](a-mean-of-a-box-is-weighted-by-gaps-outside-it.md) | wrong answer | 2 | fixed |
 | [A file that the script had just written was refused as replaced](a-new-file-is-refused-as-replaced.md) | broken promise | 2 | fixed |
 | [After a reduction by Dask, masked land counted as 0 or as its fill value](a-reduction-by-dask-loses-the-mask.md) | wrong answer | 2 | fixed |
 | [A job over a filter that was applied many times never starts](a-repeated-lazy-filter-never-starts.md) | hang | 2 | fixed |
@@ -838,6 +886,7 @@ Of 878 bugs, 856 are fixed and 22 are open.
 | [One C++ job's result answers for another job's gather](gather-of-another-job-is-answered.md) | wrong answer | 2 | fixed |
 | [`gather` renumbered the keys of groups that count from 0](gather-renumbers-keys-that-count-from-0.md) | wrong answer | 2 | fixed |
 | [The generators of an ensemble gave each worker the same numbers, if they were as many as the blocks](generators-of-members-repeat.md) | wrong answer | 2 | fixed |
+| [The ghosts of v cross the north fold like those of u](ghosts-of-v-cross-the-fold-like-those-of-u.md) | wrong answer | 2 | fixed |
 | [A float32 field with an `interp` anywhere in its graph was compared as float64](interp-in-the-graph-moves-a-threshold.md) | wrong answer | 2 | fixed |
 | [Any call refused a lazy float32 field after `interp`](interp-of-float32-is-refused.md) | broken promise | 2 | fixed |
 | [`job.label` selects other cells than NumPy does](label-step-rounds-its-bound.md) | wrong answer | 2 | fixed |
@@ -857,16 +906,20 @@ Of 878 bugs, 856 are fixed and 22 are open.
 | [`run` raised if a callback could reach a dead proxy or a closed file](search-of-callbacks-crashes-run.md) | crash | 2 | fixed |
 | [Generators that were spawned in a callback repeated on every worker](spawned-generators-repeat.md) | wrong answer | 2 | fixed |
 | [After `import blockwork`, conda's Python cannot import `ssl` or netCDF4](the-import-hides-condas-openssl.md) | crash | 2 | fixed |
+| [The library's calls join cells across a hole in 2-D coordinates](the-librarys-calls-join-cells-across-a-hole-in-2d-coordinates.md) | wrong answer | 2 | fixed |
 | [A reader that is not safe for threads ran on many, although the script had turned them off](the-scripts-scheduler-is-ignored.md) | wrong answer | 2 | fixed |
 | [`job.top` of an array in the state rounds integers beyond 2^53](top-of-a-state-rounds-large-integers.md) | wrong answer | 2 | fixed |
 | [A variable of netCDF4 or Zarr was matched to a field whose dates ran the other way](a-bare-variable-is-matched-against-the-order-of-dates.md) | wrong answer | 3 | fixed |
 | [In C++, the library read freed memory if a callback returned a `const Array`](a-const-array-from-a-callback-dangles.md) | wrong answer | 3 | fixed |
+| [A script crashed or hung if it had dropped an open Dataset of netCDF4](a-dropped-netcdf-file-is-closed-on-another-thread.md) | crash | 3 | fixed |
+| [A `bw.Job` that its own callbacks name is never freed](a-job-that-its-callbacks-name-is-never-freed.md) | lesser fault | 3 | fixed |
 | [Fields were matched upside down if their 1-D latitude was no index](a-latitude-that-is-no-index-is-matched-upside-down.md) | wrong answer | 3 | fixed |
 | [A merge of arrays in days cut off hours](a-merge-of-arrays-truncates-durations.md) | wrong answer | 3 | fixed |
 | [A NaN that a function of `apply` put into a bin was skipped](a-nan-that-a-function-puts-into-a-bin-is-skipped.md) | wrong answer | 3 | fixed |
 | [With a .nc or .zarr output, the date that `bw.census` returned was a second early, or missing](a-returned-date-is-a-second-early.md) | wrong answer | 3 | fixed |
 | [A second append of times with a time zone fails](a-second-append-of-times-with-a-zone-fails.md) | lesser fault | 3 | fixed |
 | [A shared object stayed in a state if it had the address of an earlier one](a-shared-object-is-excused-by-its-address.md) | wrong answer | 3 | fixed |
+| [A sliding job could fail for a variable that its callbacks named but never read](a-sliding-job-is-refused-for-a-variable-that-it-does-not-read.md) | lesser fault | 3 | fixed |
 | [A sorted tile got its answer upside down, and one with ghosts was still written so](a-sorted-tile-gets-its-answer-upside-down.md) | wrong answer | 3 | fixed |
 | [A tile sorted by dates in a model's calendar was misplaced on a grid from `bw.open`](a-sorted-tile-in-a-models-calendar-is-misplaced.md) | wrong answer | 3 | fixed |
 | [A DataArray that a callback had sorted was written upside down](a-sorted-tile-is-written-upside-down.md) | wrong answer | 3 | fixed |
@@ -908,6 +961,8 @@ Of 878 bugs, 856 are fixed and 22 are open.
 | [Fields of a curvilinear grid were paired although their longitudes and latitudes differed](maps-of-coordinates-are-not-compared.md) | broken promise | 3 | fixed |
 | [Fields of one grid were refused if a map had a fill value for tiles of land](maps-with-a-fill-value-are-refused.md) | broken promise | 3 | fixed |
 | [`measure` refuses a field whose latitudes fall](measure-refuses-falling-latitudes.md) | broken promise | 3 | fixed |
+| [`apply` refused monthly sums if a climatology was a second field](monthly-sums-are-refused-beside-a-climatology.md) | broken promise | 3 | fixed |
+| [One drifter's jump is taken for a hole in a grid](one-drifters-jump-is-taken-for-a-hole.md) | wrong answer | 3 | fixed |
 | [The polarity of an eddy that is symmetric about the equator depends on the blocks](polarity-on-the-equator-depends-on-the-blocks.md) | broken promise | 3 | fixed |
 | [Random numbers in the `combine` or `finish` of a merge of arrays differed from run to run](random-numbers-in-a-merge-of-arrays-differ-between-runs.md) | broken promise | 3 | fixed |
 | [Random numbers in a merge's `combine` differed from run to run](random-numbers-in-combine-differ-between-runs.md) | broken promise | 3 | fixed |
@@ -921,11 +976,17 @@ Of 878 bugs, 856 are fixed and 22 are open.
 | [The check of a periodic seam refused right functions, and could take gigabytes](the-check-of-a-seam-refuses-right-functions.md) | broken promise | 3 | fixed |
 | [Two of many blocks drew the same numbers from NumPy's global generator](two-of-many-blocks-draw-the-same-numbers.md) | wrong answer | 3 | fixed |
 | [A lazy result decoded coordinates that had gone in as numbers](undecoded-times-break-the-lazy-result.md) | broken promise | 3 | fixed |
+| [`apply` raised errors of pandas as it matched labels](apply-raises-errors-of-pandas-as-it-matches-labels.md) | crash | 4 | fixed |
+| [`apply` turned falling latitudes over as it joined them](apply-turns-falling-labels-over.md) | lesser fault | 4 | fixed |
 
 ## Others
 
 | bug | kind | rank | state |
 | --- | --- | --- | --- |
+| [What each worker keeps for itself can take a machine beyond its `--memory`](what-each-worker-keeps-for-itself-can-exceed-the-memory.md) | broken promise | 3 | open |
 | [The report showed a hung machine as busy](report-shows-a-hung-machine-as-busy.md) | broken promise | 1 | fixed |
 | [A sliding job took 800 MB under `--memory 300M`](a-sliding-job-ignores-its-memory-limit.md) | broken promise | 2 | fixed |
+| [A sliding job kept whole windows that it had dropped, and ran more at a time than fitted](a-small-seam-keeps-its-whole-window.md) | broken promise | 2 | fixed |
+| [Messages and the values of a scan took a machine to several times its `--memory`](messages-take-a-machine-beyond-its-memory.md) | broken promise | 2 | fixed |
 | [`make test` starves its own timed tests on a crowded host](compilers-starve-the-timed-tests.md) | broken promise | 3 | fixed |
+| [`--map` took a census beyond its `--memory`](the-map-takes-a-census-beyond-its-memory.md) | lesser fault | 3 | fixed |

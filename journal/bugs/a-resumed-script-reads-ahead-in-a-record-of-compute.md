@@ -4,7 +4,7 @@ Group: scripts. Kind: wrong answer. Rank: 2. State: open.
 
 **Found by.** An independent check of outputs.
 
-**How it showed.** A loop appended a part with `compute(append_dim=)`, opened the record by its path, and summed it. Its resume printed 20, 20, 30 in place of 10, 20, 30, with status 0.
+**How it showed.** A loop appended a part with `compute(append_dim=)`, opened the record by its path, and summed it. Its resume printed 20, 20, 30 in place of 10, 20, 30, with status 0. The script's own code reads ahead in the files of a census too, where only the library's calls are refused.
 
 **Cause.** The first append finds its part in the record, and passes. The call after it then opens the longer record, and computes from that.
 
