@@ -5,7 +5,7 @@ the attempts that failed, its test, what a reviewer tried against the fix, and t
 and by how likely a user is to meet it.
 The open ones are the [known issues](../../README.md#known-issues). `tools/bug_index.py` writes this page.
 
-Of 939 bugs, 922 are fixed and 17 are open.
+Of 940 bugs, 922 are fixed and 18 are open.
 
 ## A replica counts only on evidence, and a job is done only when its own output is published
 
@@ -386,6 +386,7 @@ Of 939 bugs, 922 are fixed and 17 are open.
 
 | bug | kind | rank | state |
 | --- | --- | --- | --- |
+| [A pool misses a setting that is read indirectly, if its module also holds other state](a-pool-misses-a-setting-beside-a-large-table.md) | wrong answer | 3 | open |
 | [A set of strings that a callback makes itself has another order on a pool, and in a resume](a-set-that-a-callback-makes-has-another-order.md) | unnoticed change | 3 | open |
 | [An undeclared file that is edited during a launch is not noticed](an-undeclared-file-that-is-edited-during-a-launch-is-not-noticed.md) | unnoticed change | 3 | open |
 | [A resume confuses two jobs with one fingerprint if the program skips the first](jobs-with-one-fingerprint-are-confused-if-one-is-skipped.md) | wrong answer | 3 | open |

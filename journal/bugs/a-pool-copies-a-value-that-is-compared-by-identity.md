@@ -15,4 +15,4 @@ A subclass that no callback names still does not travel. That is something which
 
 **Test.** `test_one_answer.py`, the rows "NaN and the markers of packages", "other values of a module that are compared by identity" and "tables of a module that the script has filled".
 
-**Cost.** Pickle calls a function of Python for each value that it sends. An array is one value.
+**Cost.** Pickle calls a function of Python for each value that it sends. An array is one value. At first all packages were searched for each possible marker, which an independent check found to take 40 ms for each file of a series. They are now indexed once for a call.

@@ -27,11 +27,14 @@ def _may_be_marker(kind: Any) -> bool:
         getattr(kind, name) is getattr(object, name) for name in ("__eq__", "__reduce__", "__reduce_ex__")))
 
 
-def _places_in_libraries(value: Any) -> list[Place]:
-    """All other packages take their NaN from these two."""
-    names = ["numpy", "math"] if type(value) is float else list(sys.modules)
-    return [(name, key) for name in names if type(module := sys.modules.get(name)) is ModuleType
-            for key, one in list(vars(module).items()) if one is value and not is_analysts(name)]
+def _places_in_libraries(of_nan: bool) -> dict[int, list[Place]]:
+    """By the id of the value. All other packages take their NaN from these two."""
+    places: dict[int, list[Place]] = {}
+    for name in ["numpy", "math"] if of_nan else list(sys.modules):
+        if type(module := sys.modules.get(name)) is ModuleType:
+            for key, one in list(vars(module).items()):
+                places.setdefault(id(one), []).append((name, key))
+    return places
 
 
 def _parts(value: Any) -> list[Any]:
@@ -68,6 +71,7 @@ class SentValues:
     def __init__(self) -> None:
         self._found: dict[int, tuple[list[Place], Any]] = {}  # It holds each value, so that its id is not used again.
         self._copy_follows = False
+        self._in_libraries = functools.cache(_places_in_libraries)
         for place, value in _in_modules():
             kind: Any = type(value)
             if not (issubclass(kind, _UNIQUE) or _is_generator(value) or _is_plain(kind) or (
@@ -88,7 +92,8 @@ class SentValues:
                 self._open.pop()
             if value == value if kind is float else not _may_be_marker(kind) or getattr(value, "__dict__", None):
                 return None
-            self._found[id(value)] = (places := _places_in_libraries(value)), value
+            places = [one for one in self._in_libraries(kind is float).get(id(value), []) if not is_analysts(one[0])]
+            self._found[id(value)] = places, value
             self.libraries += [module for module, _ in places[:1]]
         tag = self._tags.setdefault(id(value), [len(self._tags)])
         if tag in self._open:  # It holds itself, so a machine would compare a copy that is still incomplete.
