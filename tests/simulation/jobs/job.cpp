@@ -170,7 +170,8 @@ class Author {
   // Most blocks give no rows. Some rows are the same in many blocks and rounds, and so share a
   // blob.
   void write_table() {
-    job_.write_table(tables_.at(random_.below(2)), [rarity = random_.between(1, 6)](Tile& tile) {
+    const auto rarity = random_.between(1, 6);  // Compilers differ in the order of arguments.
+    job_.write_table(tables_.at(random_.below(2)), [rarity](Tile& tile) {
       const std::uint64_t word = mix(tile.loud, ++tile.silent);
       if (word % rarity > 0) return Words();
       return word % 7 == 0 ? Words{word, 7, word + 1} : Words{word};
