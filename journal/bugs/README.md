@@ -5,7 +5,7 @@ the attempts that failed, its test, what a reviewer tried against the fix, and t
 and by how likely a user is to meet it.
 The open ones are the [known issues](../../README.md#known-issues). `tools/bug_index.py` writes this page.
 
-Of 940 bugs, 922 are fixed and 18 are open.
+Of 941 bugs, 923 are fixed and 18 are open.
 
 ## A replica counts only on evidence, and a job is done only when its own output is published
 
@@ -991,3 +991,4 @@ Of 940 bugs, 922 are fixed and 18 are open.
 | [Messages and the values of a scan took a machine to several times its `--memory`](messages-take-a-machine-beyond-its-memory.md) | broken promise | 2 | fixed |
 | [`make test` starves its own timed tests on a crowded host](compilers-starve-the-timed-tests.md) | broken promise | 3 | fixed |
 | [`--map` took a census beyond its `--memory`](the-map-takes-a-census-beyond-its-memory.md) | lesser fault | 3 | fixed |
+| [A seed with outputs ran differently under another compiler](a-seed-runs-differently-under-another-compiler.md) | failed check | 5 | fixed |
