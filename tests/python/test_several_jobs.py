@@ -307,6 +307,8 @@ while not os.path.exists("end"):
     (jobs.folder / "open").touch()
     wait_until((jobs.folder / "stalled").exists, "the holder to stall")
     os.killpg(holder.process.pid, signal.SIGSTOP)
+    unaware = jobs.spawn([BLOCKWORK, "resume", other.dir], other.dir)
+    assert (unaware.wait(), unaware.stdout) == (1, "") and "fell silent in `finish`" in unaware.stderr
     other = jobs.spawn([BLOCKWORK, "resume", other.dir], other.dir)
     published = wait_until(lambda: other.stdout, "the result to be computed again")
     os.killpg(holder.process.pid, signal.SIGCONT)
