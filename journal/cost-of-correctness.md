@@ -18,6 +18,18 @@ Seven loads ran on a fresh virtual machine of 32 AMD EPYC cores, three times for
 
 On a quieter machine, `synthetic` took 21.4 to 22.2 s at 66255f74, and 21.5 to 21.7 at d6a5cc09. None of these inputs has a valid range, and no Python call was timed.
 
+The same comparison ran again after the second fixes, and again no difference is larger than the spread.
+
+| seconds | 66255f74 | 4fe74c78 |
+| --- | --- | --- |
+| `synthetic` | 21.53, 23.70, 22.82 | 22.37, 25.13, 21.65 |
+| `rows` | 2.84, 3.06, 3.07 | 3.05, 3.20, 2.70 |
+| `deflated` | 2.13, 2.01, 1.91 | 1.87, 1.93, 1.83 |
+| `zarr` | 2.02, 2.15, 1.94 | 1.93, 2.10, 1.94 |
+| `commits` | 11.60, 13.45, 12.47 | 11.45, 13.24, 11.95 |
+| `tiny` | 4.69, 5.81, 4.74 | 4.80, 4.76, 4.43 |
+| `trivial` | 0.08, 0.10, 0.09 | 0.08, 0.09, 0.06 |
+
 One catalog differs on purpose. In `rows`, 55 of 11.9 million eddies have another `polarity`, since [that of an eddy on the equator](bugs/polarity-on-the-equator-depends-on-the-blocks.md) no longer depends on rounding.
 All 55 lie within 1.2e-13 degrees of it, and every other column is equal. So each build's catalogs were compared only with its own first.
 

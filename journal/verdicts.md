@@ -182,3 +182,4 @@ These were seen once, or follow from the code, but no test reproduces them relia
 | pools | A script's class with `functools.cached_property`, a `singledispatch` function and a variable of netCDF4 cannot be sent. `df.query("a > @limit")` fails there. |
 | resuming | A closed call on `ds[list(a_set)]` is refused for its fingerprint. With `bw.tracks` between two appends, a resume says that its output has changed. |
 | the library | `gather` renumbers keys after `.reindex(range(n))`. |
+| notices | A leaver that has run out of time may be let go while a part of the commit has only one other copy, against promise 244. |

@@ -25,6 +25,19 @@ Two more failed once under load, in `test_resuming_series.py` and in the test of
 
 ## The tests that changed
 
+A model that wrote none of them read these changes at 275e328a. It agrees that the checkers of notices and of repairs were wrong, but finds six things weaker than they should be. None has been mended yet.
+
+| where | what would restore it |
+| --- | --- |
+| `checkers/notices.cpp` | If nobody stays, excuse a window only after `grace_for_node()`. Excuse only the recovery and the missing verdict, and not the checks of pauses and copies. Judge each leaver by itself |
+| `checkers/replicas.cpp` | Count as progress only the blobs of that log, on a live machine that lacked some |
+| `checkers/pauses.cpp` | It lets a pool's job go on with one copy of input that is not re-readable, against promise 29 |
+| `jobs/model.cpp` | Use the span only for scatters |
+| `RivalJobs.NoneReplacesAnEditionThatCameAfterItBegan` | Keep the old runs on one site too |
+| `test_a_late_day_in_the_place_of_one_without_eddies_is_refused` | Restore the case of a catalog without links |
+
+`tests/python/conftest.py` now collects garbage before each test; `test_script_threads.py` keeps that trigger. After that reading, `test_a_holder_that_wakes_after_its_result_was_given_up_goes_on_with_the_published_one` gained the first resume, which is now refused. It keeps all of its assertions.
+
 These are the authors' own accounts.
 
 ### Publishing and appending
