@@ -229,6 +229,8 @@ struct Request {
   }
 
   Input open(Headers headers, Appender& appender) const {
+    // A presumed date is verified only as its file is read, and an append skips the earlier files.
+    if (appender.extends_a_record()) headers = Headers::all;
     if (!synthetic) {
       Input opened = dataset ? open_dataset(*dataset, input, selection(appender))
                              : open_input(files, input, headers, selection(appender));

@@ -151,15 +151,18 @@ def test_a_gap_in_time_is_judged_by_the_whole_record_and_files_may_have_their_ow
     record.assert_reaches(7)
 
 
-def test_a_long_record_is_not_inspected_again(jobs, s3):
+def test_the_earlier_files_of_a_long_record_are_opened_once_for_their_dates(jobs, s3):
     record = Record(jobs, shape=(300, 1, 16, 24))
     for file in record.files:
         s3.upload(file)
     record.run(0, 295, "")
     s3.faults()
     record.run(0, 0, "s3://bucket/day???.nc --append")
-    assert s3.counts()["GET"] < 100
+    assert s3.counts()["GET"] < 100 + 295
     record.assert_reaches(300)
+    with netCDF4.Dataset(record.files[133], "a") as file:
+        file["time"][:] += .5
+    record.assert_refuses("lacks the files' snapshot of 2001-05-14", 0, 300)
 
 
 def test_files_without_times_are_counted(jobs):

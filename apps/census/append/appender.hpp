@@ -23,6 +23,7 @@ class Appender {
   Appender(const std::optional<bw::detail::Basis>& basis, std::vector<OutputPaths> paths,
            const Criteria& criteria, const bw::ModelOptions& options, bool is_in_script);
 
+  bool extends_a_record() const { return !behind_path_.empty(); }
   std::int64_t snapshots_to_skip(Axes& axes);  // for bw::Selection
   // `identity` stands for whatever input is not in the source's files.
   void accept_input(const Source& source, const std::string& identity);
