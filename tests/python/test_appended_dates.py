@@ -80,6 +80,22 @@ def test_a_late_day_in_the_place_of_one_without_eddies_is_refused(jobs, absent, 
     record.assert_reaches(give(record, files, days)[1])
 
 
+@pytest.mark.parametrize("lists_dates", [True, False])
+def test_so_it_is_by_a_catalog_without_links(jobs, lists_dates):
+    empty, late = 7, 8
+    record = Record(jobs, shape=(24, 1, 16, 24))
+    record.names, files = record.names[:1], record.files
+    record.words = lambda first, end: ["census", *record.files[first:end], "-o eddies.csv"]
+    record.run(*give(record, files, [day for day in range(22) if day != late]), faults="")
+    if not lists_dates:  # as in a note of the second release
+        label, = jobs.folder.glob(".seal-*")
+        note = json.loads(label.read_text())
+        del note["runs"], note["input"]
+        label.write_text(json.dumps(note))
+    says = "lacks the files' snapshot of" if lists_dates else "other eddies than the files now give for"
+    record.assert_refuses(f"{says} 2001-01-09", *give(record, files, [day for day in range(1, 24) if day != empty]))
+
+
 def test_labels_tell_the_date_of_a_day_without_eddies(jobs):
     record = Record(jobs, shape=(24, 1, 16, 24))
     give(record, record.files, [day for day in range(24) if day != 8])

@@ -30,8 +30,14 @@ struct Job {
 
 struct World {
   bool one_in(unsigned count) { return has_faults && random() % count == 0; }
+  std::string draw_site() { return has_one_site ? "eddies.csv" : std::to_string(random() % 3); }
+  EditionLog::Job draw_launcher() {
+    if (has_one_site) return {};
+    return {.launcher = NodeInstanceId(random()), .members = std::set<NodeInstanceId>()};
+  }
 
   std::mt19937 random;
+  bool has_one_site = false;
   bool has_faults = true;
   File file{};
   std::array<Job, 3> jobs{};
@@ -77,7 +83,7 @@ class SharedPath final : public Output {
   World& world_;
   const int job_;
   const std::string path_ = "eddies.csv";
-  const std::string site_ = std::to_string(world_.random() % 3);
+  const std::string site_ = world_.draw_site();
   const std::string found_;
   std::vector<Edition> drafts_;
   std::set<std::string> allowed_;
@@ -91,7 +97,7 @@ class Launcher final : PublisherHost {
         job_(world.jobs[job]),
         output_(std::make_shared<SharedPath>(world, job)),
         attempts_({output_}, "ash", 0),
-        seen_{.launcher = NodeInstanceId(world.random()), .members = std::set<NodeInstanceId>()},
+        seen_(world.draw_launcher()),
         publisher_({.machine = "ash",
                     .epoch = Epoch(1),
                     .is_first_holder = true,
@@ -144,10 +150,10 @@ class Launcher final : PublisherHost {
   bool is_kept_ = false;
 };
 
-TEST(RivalJobs, NoneReplacesAnEditionThatCameAfterItBegan) {
+void run_rivals(bool has_one_site) {
   int refusals = 0;
   for (unsigned seed = 0; seed < 500; ++seed) {
-    World world{std::mt19937(seed)};
+    World world{std::mt19937(seed), has_one_site};
     std::array<std::optional<Launcher>, 3> launchers;
     for (int turn = 0; turn < 30; ++turn) {
       const int job = static_cast<int>(world.random() % launchers.size());
@@ -168,6 +174,10 @@ TEST(RivalJobs, NoneReplacesAnEditionThatCameAfterItBegan) {
   }
   EXPECT_GT(refusals, 500);
 }
+
+TEST(RivalJobs, NoneReplacesAnEditionThatCameAfterItBegan) { run_rivals(/*has_one_site=*/false); }
+
+TEST(RivalJobs, NorIfAllAreOnOneSite) { run_rivals(/*has_one_site=*/true); }
 
 }  // namespace
 }  // namespace bw
