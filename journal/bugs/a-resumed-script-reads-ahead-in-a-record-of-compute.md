@@ -1,15 +1,18 @@
-# A resumed script reads ahead in a record that `compute` has extended
+# A resumed script's own code reads ahead in a record that it has extended
 
 Group: scripts. Kind: wrong answer. Rank: 2. State: open.
 
 **Found by.** An independent check of outputs.
 
-**How it showed.** A loop appended a part with `compute(append_dim=)`, opened the record by its path, and summed it. Its resume printed 20, 20, 30 in place of 10, 20, 30, with status 0. The script's own code reads ahead in the files of a census too, where only the library's calls are refused.
+**How it showed.** A loop appended a part with `compute(append_dim=)`, opened the record with xarray, and summed it. Its resume printed 20, 20, 30 in place of 10, 20, 30, with status 0. The same happens with the files of a census,
+and to the commands between two appends of a batch script that Slurm has requeued. [Blockwork's own calls in Python are refused there](calls-read-ahead-in-a-record-of-compute.md).
 
-**Cause.** The first append finds its part in the record, and passes. The call after it then opens the longer record, and computes from that.
+**Cause.** The first append finds its part in the record, and passes. The code after it then opens the longer record.
 
-**What was tried.** Nothing yet. The census refuses a call that reads an output which is ahead of the script, and `compute` could do so when its part does not end the record. It must do that only in a resumed script, since any script may repeat an early part and then read the whole record.
+**Why no fix keeps the other promises.** Take two scripts with the same calls, of which one also opens the record between its appends. Without a watcher on the files, Blockwork sees the same of both, and so must treat them alike.
+It can give the reader the right answer only by cutting the record back, which promise 138 forbids. So it must pass both, or refuse both. We built the refusal, with an option by which the analyst vouches for the script.
+It was sound, but no loop of appends could then be resumed or requeued by default, against promise 55, and we took it out. [The journal](../records-that-are-ahead.md) has the other ways.
 
-**Test.** `test_records_that_are_ahead.py::test_a_resumed_script_does_not_read_ahead_in_a_record_of_compute`, which is expected to fail.
+**Test.** `test_records_that_are_ahead.py::test_nor_does_the_scripts_own_code`, which is expected to fail.
 
-**To avoid it.** Use the Dataset that the append returns, which ends with its own part.
+**To avoid it.** Use what the append returns, which ends with its own part.

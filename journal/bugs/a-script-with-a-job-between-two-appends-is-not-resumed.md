@@ -1,6 +1,6 @@
 # On separate machines, a script cannot be resumed if a job has read its record between two appends
 
-Group: scripts. Kind: broken promise. Rank: 3. State: open.
+Group: scripts. Kind: broken promise. Rank: 3. State: fixed.
 
 **Found by.** Writing a test for a finding of [an independent check of the calls on xarray](../reviews/calls-on-xarray.md). It breaks promise 55.
 
@@ -14,6 +14,9 @@ Separate machines keep their jobs in one chain, and cannot put a new one before 
 [Keeping what a job planned from](../finished-appends.md), which mends the census's appends, does not help here. The job between them is an ordinary one, whose fingerprint has the size, the shape and the chunks of a file that is gone.
 It would have to know its input as the first part of a record, in every layer that describes input. That was not built.
 
-**To avoid it.** Run the script again, in a new directory. It skips the appends that have been made.
+**Fix.** A finished job that has read such a record, and no longer matches, is computed again by each machine alone, outside the chain.
+One that has outputs of its own [is still refused](a-job-that-writes-between-two-appends-is-not-resumed.md).
 
-**Test.** `test_resuming_series.py::test_so_it_is_on_separate_machines_although_a_job_lies_between_its_appends`, which is expected to fail.
+**Cost.** Each machine reads all of that job's input, with only its own cores, and saves none of the work.
+
+**Test.** `test_resuming_series.py::test_so_it_is_on_separate_machines_although_a_job_lies_between_its_appends`; `test_records_that_are_ahead.py::test_jobs_on_what_appends_return_are_computed_again_on_separate_machines`.

@@ -207,6 +207,7 @@ void bind_outputs(nb::module_& module, nb::class_<Job>& job_class) {
   job_class.def("set_provenance",
                 [](Job& job, const Names& command,
                    const std::map<std::string, std::string>& settings, const Names& inputs) {
+                  if (job.plan().stands_in) return;  // Its only input is its record.
                   bw::Provenance all = job.adopted.value_or(bw::Provenance());
                   all.command = command;
                   all.settings.insert(settings.begin(), settings.end());

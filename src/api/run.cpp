@@ -102,6 +102,15 @@ class PrintedOnPool {
   off_t bytes_before_ = -1;
 };
 
+// Without a command, a job has a new directory, which is removed when it ends.
+RunOptions for_this_machine_alone(RunOptions options) {
+  options.processes = options.resources().workers;
+  options.machines = 1;
+  options.dir.clear();
+  options.command.clear();
+  return options;
+}
+
 Result run_in_turn(const detail::Plan& plan, const RunOptions& options, const Finish& finish) {
   std::optional<Result> result;
   bool has_finished_here = false;
@@ -123,7 +132,11 @@ Result run_in_turn(const detail::Plan& plan, const RunOptions& options, const Fi
   };
   JobSequence& sequence = *JobSequence::of_this_process();
   const Hash identity = hash_of(to_bytes(sequence.identify(plan, options)));
-  const std::optional<Bytes> saved = sequence.take_turn(identity, plan.outputs, run, plan);
+  std::function<void()> run_alone;  // The machines must not all write one file.
+  if (plan.outputs.empty() && !options.finish_may_change_outputs)
+    run_alone = [&] { result = run_job(plan, for_this_machine_alone(options), finish, {}); };
+  const std::optional<Bytes> saved =
+      sequence.take_turn(identity, plan.outputs, run, plan, run_alone);
   if (sequence.has_ended()) sequence.exit_as_the_leader_did();
   if (result) return std::move(*result);
   if (plan.stands_in) return {};

@@ -4,6 +4,7 @@
 #include <fmt/ranges.h>
 #include <unistd.h>
 
+#include <blockwork/detail/file_stamps.hpp>
 #include <blockwork/detail/refusals.hpp>
 
 #include "job/stop_signals.hpp"
@@ -32,6 +33,22 @@ bool is_in_sight(const std::shared_ptr<Output>& output) {
   std::error_code ignored;
   const fs::directory_iterator opened((fs::path(".") / output->path()).parent_path(), ignored);
   return fs::exists(output->path(), ignored);
+}
+
+// One text for all spellings of a path. It is a prefix of that for anything inside.
+std::string place_of(const std::string& path) {
+  std::error_code unknown;
+  const fs::path real =
+      objects::is_url(path) ? "" : fs::weakly_canonical("." / fs::path(path), unknown);
+  return (real.empty() ? fs::path(path) : real) / "";
+}
+
+// A job that stands in names the record that the real one has written as its input.
+std::vector<std::string> paths_written_by(const detail::Plan& plan) {
+  if (plan.stands_in) return plan.provenance.inputs;
+  std::vector<std::string> paths;
+  for (const std::shared_ptr<Output>& output : plan.outputs) paths.push_back(output->path());
+  return paths;
 }
 
 }  // namespace
@@ -84,7 +101,8 @@ void JobSequence::come_to(Hash identity, const detail::Plan& plan) {
 }
 
 std::optional<Bytes> JobSequence::take_turn(Hash identity, const Outputs& outputs,
-                                            const detail::RunTurn& run, const detail::Plan& plan) {
+                                            const detail::RunTurn& run, const detail::Plan& plan,
+                                            const std::function<void()>& run_alone) {
   if (std::exchange(has_failed_, true)) {
     throw BadInput("on separate machines, no job can follow one that has failed");
   }
@@ -93,7 +111,19 @@ std::optional<Bytes> JobSequence::take_turn(Hash identity, const Outputs& output
   catching_up_.arrive();
   come_to(identity, plan);
 
-  if (plan.stands_in) identity = identity_in_place_of(identity);
+  if (run_alone && reads_longer_record(identity, plan)) {
+    // The first look at a file settles how this process stamps its input, so it is made as a node.
+    detail::check_unchanged(plan.rereadable.value_or(Rereadable()));
+    run_outside_session(run_alone);
+    return std::nullopt;
+  }
+  const Hash own = identity;
+  if (plan.stands_in) identity = identity_in_place_of(own);
+  if (!plan.stands_in || identity != own) refuse_if_overtaken(plan);
+  for (const std::string& path : paths_written_by(plan)) {
+    places_left_.insert(place_of(path));
+    if (plan.stands_in) records_found_.insert(place_of(path));
+  }
   if (plan.stands_in && dir_.has_ended(job_) && is_asked_again()) {
     has_failed_ = false;
     return std::nullopt;  // The program repeats its end, which needs no result.
@@ -121,6 +151,44 @@ Hash JobSequence::identity_in_place_of(Hash own) {
     }
   }
   return dir_.has_result(job_) ? node_.result_of(job_).identity : own;
+}
+
+// The others do not wait for a machine that stalls in the program's own code. If they have replaced
+// an earlier job's output meanwhile, that code may have read the wrong one, so this process must
+// never become the leader. For a job that had finished sooner, the earlier job has seen to that.
+void JobSequence::refuse_if_overtaken(const detail::Plan& plan) const {
+  // An append may have been published by then, although its result was saved only since.
+  if (job_ <= (plan.stands_in ? node_.jobs_begun_before : node_.first.finished_jobs)) return;
+  for (const std::string& path : paths_written_by(plan)) {
+    if (!places_left_.contains(place_of(path))) continue;
+    const bool may_be_published = dir_.has_result(job_) || (job_ > node_.jobs_begun_before &&
+                                                            node_.read_ledger(job_).ended());
+    if (!may_be_published || dir_.has_ended(job_)) return;
+    throw JobFailed(fmt::format(
+        "the other machines have run job {}, which replaces {}, while this one may still have been "
+        "reading that; it leaves the program to them. If they have stopped, continue with: {}",
+        job_, path, node_.resume_command()));
+  }
+}
+
+// Later jobs have followed, so the chain has no place for this one to run in.
+bool JobSequence::reads_longer_record(Hash identity, const detail::Plan& plan) const {
+  if (plan.stands_in || !dir_.has_continued(job_) || !dir_.has_result(job_) ||
+      node_.result_of(job_).identity == identity)
+    return false;
+  return std::ranges::any_of(plan.provenance.inputs, [&](const std::string& input) {
+    return std::ranges::any_of(records_found_, [place = place_of(input)](const std::string& left) {
+      return place.starts_with(left);
+    });
+  });
+}
+
+void JobSequence::run_outside_session(const std::function<void()>& run) {
+  node_.machines = node_.result_of(job_).machines;
+  set_present(nullptr);
+  const std::shared_ptr<void> afterwards(nullptr, [this](void*) { set_present(this); });
+  node_.as_one_host(run);
+  has_failed_ = false;
 }
 
 void JobSequence::run_with_others(Hash identity, const Outputs& outputs,

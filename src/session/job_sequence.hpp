@@ -10,6 +10,7 @@
 // once, and so continues with the job that stopped. It may skip finished jobs, so a job is found as
 // in earlier_jobs.hpp.
 
+#include <set>
 #include <thread>
 
 #include "launcher/job_in_session.hpp"
@@ -33,8 +34,11 @@ class JobSequence final : public JobInSession {
   // Makes `run` the program's next job. If this machine is given the result, `run` shares it, and
   // this returns nothing. Otherwise it waits for the serialized result. It also returns nothing if
   // the program has ended elsewhere, and then has_ended() is true.
+  //
+  // The saved result of a job that has read a record cannot be checked once that has been extended.
+  // Each machine then computes it as on one host, by `run_alone`, unless that is null.
   std::optional<Bytes> take_turn(Hash identity, const Outputs& outputs, const detail::RunTurn& run,
-                                 const detail::Plan& plan);
+                                 const detail::Plan& plan, const std::function<void()>& run_alone);
   // The fingerprint that the job had first (first_fingerprints.hpp), by which it takes its turn.
   Hash identify(const detail::Plan& plan, const RunOptions& options);
   // Those of the jobs after the present one that other launches or machines have come to.
@@ -73,6 +77,9 @@ class JobSequence final : public JobInSession {
 
   // Running it, or passing it.
   Hash identity_in_place_of(Hash own);
+  void refuse_if_overtaken(const detail::Plan& plan) const;
+  bool reads_longer_record(Hash identity, const detail::Plan& plan) const;
+  void run_outside_session(const std::function<void()>& run);
   bool is_settled() const;
   void run_with_others(Hash identity, const Outputs& outputs, const detail::RunTurn& run);
   void run_job(Hash identity, const detail::RunTurn& run);
@@ -97,9 +104,11 @@ class JobSequence final : public JobInSession {
   ProgramNode node_;
   const SequenceDir& dir_ = node_.dir;
   int job_ = 0;
-  int jobs_not_made_ = 0;               // that the first machine to come this far had made
-  std::map<int, Published> published_;  // by the output's number
-  Fingerprints identified_;             // of the latest job
+  int jobs_not_made_ = 0;                // that the first machine to come this far had made
+  std::map<int, Published> published_;   // by the output's number
+  std::set<std::string> places_left_;    // of the outputs of the jobs that it has come to
+  std::set<std::string> records_found_;  // those in which it has found its appends made
+  Fingerprints identified_;              // of the latest job
   bool has_failed_ = false;
   std::optional<session::Sequel> ending_;  // once the program has ended elsewhere
   std::vector<int> written_again_;         // the jobs, since the last one that ran here

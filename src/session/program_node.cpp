@@ -53,6 +53,11 @@ void ProgramNode::as_node_of(int job, const std::function<void()>& run) {
   run();
 }
 
+void ProgramNode::as_one_host(const std::function<void()>& run) {
+  const HandoverInForce in_force({}, Handover::from_environment());
+  run();
+}
+
 // Whether another machine is at work on the latest job, or on what follows it. A ledger that does
 // not answer says nothing about that.
 bool ProgramNode::is_running() const {

@@ -25,6 +25,7 @@ class ProgramNode {
   const NodeOptions& options() const { return *first.node; }
   // For as long as `run` takes, the launcher and the programs that it starts are told of that job.
   void as_node_of(int job, const std::function<void()>& run);
+  static void as_one_host(const std::function<void()>& run);  // they are told of no node at all
 
   void stop_if_asked() const;  // throws JobFailed, also if a later start has begun
   std::string resume_command(bool from_start = false) const;

@@ -1,24 +1,148 @@
-"""A resumed script computes nothing from parts of a record that it appended only later."""
+"""Blockwork computes nothing for a script from what only its later jobs have put in an output."""
 
 import sys
+from pathlib import Path
 
 import pytest
-from test_compute_append import BLOCKWORK
+from harness import blockwork, wait_until
+from scripts import printed, resume_nodes, start_nodes
+from test_resuming_appends import short_record
+from test_resuming_series import HEAD, fail_here, in_the_folder_of_the_jobs, resumed_on_nodes  # noqa: F401
+from test_slurm import slurm, wrap  # noqa: F401
+
+REFUSAL = "has been extended since"
+SUM = "xr.load_dataarray('out.nc').sum()"
+CALL = "bw.compute(xr.open_dataarray('out.nc', chunks={}).sum())"
+CENSUS = "bw.census([f'day{n:02}.nc' for n in range(2 * day + 2)], output='e.csv', labels=PATH, append=True)"
+ROWS = "len(open('e.csv').readlines())"
+EACH_WAY = """
+def own_job(cells):
+    job = bw.Job(blocks=1)
+    job.self_contained()
+    job.load(lambda: float(cells.sum()), rereadable=True)
+    job.run()
+
+opened = lambda: xr.open_dataset(PATH, chunks={})
+for day in 0, 1:
+    WRITE
+    for way in WAYS if os.path.exists("mended") else ():
+        try:
+            eval(way)
+            print("read")
+        except bw.BadInput as error:
+            print("refused" if "has been extended since" in str(error) else error)
+fail_once()
+"""
+
+
+def loop(write, read):
+    return f"PATH = 'l.zarr'\nfor day in 0, 1:\n    {write}\n    print(int({read}))\nfail_once()"
+
+
+def assert_refused_only_while_ahead(jobs, path, write, ways):
+    fail_here(f"PATH, WAYS = {path!r}, {ways}" + EACH_WAY.replace("WRITE", write), "--dir", "job")
+    assert printed(jobs, ["resume", "job"]).splitlines() == ["refused"] * len(ways) + ["read"] * len(ways)
+
+
+@pytest.mark.parametrize("path", ["out.nc", "out.zarr", "s3://bucket/out.zarr"])
+def test_a_resumed_script_does_not_read_ahead_in_a_record_of_compute(jobs, request, path):
+    if "://" in path:
+        request.getfixturevalue("s3")
+    assert_refused_only_while_ahead(jobs, path, "bw.compute(sst[[day]], PATH, append_dim='time')", [
+        "bw.compute(opened().sst.sum())", "bw.reduce(opened().sst, 'sum')", "bw.open(PATH)", "own_job(opened().sst)",
+        "bw.label(sst, above=opened().sst.mean())", "bw.compute(opened(), 'other.nc', append_dim='time')"])
+
+
+@pytest.mark.parametrize("path", ["l.zarr", "s3://bucket/l.zarr", "s3://bucket/l.nc"])
+def test_nor_in_the_outputs_of_a_census(jobs, request, path):
+    if "://" in path:
+        request.getfixturevalue("s3")
+    short_record(jobs)
+    assert_refused_only_while_ahead(jobs, path, CENSUS, [
+        "bw.open_labels(PATH, xr.open_dataset('day00.nc').u)", "bw.open(PATH)", "bw.tracks('e.csv', 'tracks.nc')"])
 
 
 @pytest.mark.known_issue("a-resumed-script-reads-ahead-in-a-record-of-compute")
-def test_a_resumed_script_does_not_read_ahead_in_a_record_of_compute(jobs, script, monkeypatch):
-    monkeypatch.chdir(jobs.folder)
-    path = script("""
-        import os, blockwork as bw, xarray as xr
-        sst = xr.DataArray([1., 2], {"time": [0, 1]}, name="sst")
-        for day in 0, 1:
-            bw.compute(sst[[day]], "record.zarr", append_dim="time")
-            print(int(bw.compute(xr.open_zarr("record.zarr").sst.sum())))
-        assert os.path.exists("mended")
-    """)
-    failed = jobs.spawn([sys.executable, path, "--processes", "1", "--dir", "job"], jobs.folder / "job")
-    assert failed.wait() == 1 and failed.stdout == "1\n3\n", failed.stderr
-    (jobs.folder / "mended").touch()
-    resumed = jobs.spawn([BLOCKWORK, "resume", "job"], failed.dir)
-    assert resumed.wait() != 0 or resumed.stdout == failed.stdout
+@pytest.mark.parametrize("write, read", [("append(day)", SUM), (CENSUS, ROWS)], ids=["compute", "census"])
+def test_nor_does_the_scripts_own_code(jobs, write, read):
+    short_record(jobs)
+    failed = fail_here(loop(write, read), "--dir", "job")
+    resumed = blockwork("resume job")
+    assert resumed.returncode != 0 or resumed.stdout == failed.stdout
+
+
+@pytest.mark.parametrize("path", ["out.nc", "out.zarr", "s3://bucket/out.zarr", "s3://bucket/out.nc"])
+def test_what_an_append_returns_may_be_used(jobs, request, path):
+    if "://" in path:
+        request.getfixturevalue("s3")
+    fail_here(loop(f"so_far = bw.compute(sst[:2] if day == 0 else sst[2:], {path!r}, append_dim='time')",
+                   "bw.reduce(2 * so_far.copy(), 'sum') + bw.compute(so_far.max())"), "--dir", "job")
+    assert printed(jobs, ["resume", "job", "--unchanged"]) == "8\n24\n"
+
+
+@pytest.mark.parametrize("write, read", [("append(day); append(0)", CALL),
+                                         (CENSUS, "bw.tracks('e.csv', 'tracks.nc').sizes['obs']")],
+                         ids=["compute", "tracks"])
+def test_nothing_is_refused_while_no_later_append_has_been_made(jobs, write, read):
+    short_record(jobs)
+    failed = fail_here(loop(write, read).replace("\nfail_once", "\n    fail_once"), "--dir", "job")
+    first, second = printed(jobs, ["resume", "job"]).split()
+    assert first == failed.stdout.strip() and int(second) > int(first)
+    for options in "", "--from-start":
+        again = blockwork("resume job", options)
+        assert (again.returncode, again.stdout) == (2, "") and (options or REFUSAL in again.stderr), again.stderr
+
+
+def test_separate_machines_do_not_read_ahead(jobs):
+    Path("script.py").write_text(HEAD + loop("append(day)", CALL))
+    assert all(node.wait() == 1 and REFUSAL not in node.stderr for node in start_nodes(jobs))
+    Path("mended").touch()
+    for node in resume_nodes(jobs):
+        assert (node.wait(), node.stdout) == (2, "") and REFUSAL in node.stderr, node.stderr
+
+
+@pytest.mark.long
+def test_nor_does_a_script_that_slurm_has_requeued(slurm):  # noqa: F811
+    (slurm.dir / "script.py").write_text(HEAD + loop("append(day)", CALL))
+    call = f"blockwork slurm --processes 1 -- {sys.executable} script.py"
+    batch = wrap(slurm, f"touch mended; {call}; export SLURM_RESTART_COUNT=1; {call}; echo status $?")
+    assert (batch.wait(), batch.output("out")) == ("COMPLETED", "1\n3\nstatus 2\n"), batch.output("err")
+    assert REFUSAL in batch.output("err")
+
+
+@pytest.mark.long
+@pytest.mark.parametrize("write, read", [("append(day)", SUM), (CENSUS.replace("PATH", "None"), ROWS),
+                                         ("bw.compute(sst + day, 'out.nc')", SUM)], ids=["compute", "census", "plain"])
+def test_a_machine_that_stalls_while_its_output_is_replaced_does_not_give_the_answer(jobs, write, read):
+    short_record(jobs)
+    Path("script.py").write_text(HEAD + f"""
+import time
+def write(day): {write}
+write(0)
+try:
+    os.symlink(str(os.getpid()), "leader")
+except FileExistsError:
+    while not os.path.exists("replaced"): time.sleep(.05)
+first = {read}
+write(1)
+if not os.path.exists("replaced"):
+    os.symlink(".", "replaced")
+    time.sleep(600)
+print(first)""")
+    nodes = start_nodes(jobs)
+    wait_until(Path("replaced").exists, lambda: [node.stderr for node in nodes])
+    stalled, leader = sorted(nodes, key=lambda node: node.process.pid == int(Path("leader").readlink().name))
+    leader.kill()
+    assert (stalled.wait(), stalled.stdout) == (1, "") and "leaves the program to them" in stalled.stderr
+
+
+def test_jobs_on_what_appends_return_are_computed_again_on_separate_machines(jobs):
+    body = "means = [float(bw.reduce(append(day), 'mean')) for day in range(3)]\nfail_once()\nprint(*means)"
+    assert resumed_on_nodes(jobs, body) == "1.0 1.5 3.0\n"
+    assert not list(Path().glob("blockwork-*"))
+
+
+@pytest.mark.known_issue("a-job-that-writes-between-two-appends-is-not-resumed")
+def test_so_is_one_that_has_an_output(jobs):
+    body = "twice = [bw.compute(2 * append(day), f'{day}.nc') for day in (0, 1)]\nfail_once()\nprint(twice[0].values)"
+    assert resumed_on_nodes(jobs, body) == "[2.]\n"

@@ -85,7 +85,6 @@ print(append(0).values.tolist())"""
     assert resumed_on_nodes(jobs, body) == "[1.0]\n"
 
 
-@pytest.mark.known_issue("a-script-with-a-job-between-two-appends-is-not-resumed")
 def test_so_it_is_on_separate_machines_although_a_job_lies_between_its_appends(jobs):
     assert resumed_on_nodes(jobs, BETWEEN) == "[1.0, 2.0, 6.0]\n"
 

@@ -45,6 +45,10 @@ std::optional<Bytes> earlier_basis(const RunOptions& options, const std::string&
 
 bool is_starting_again();  // by --from-start
 
+// Whether this process runs code that an earlier one has run for the same request: in a resume,
+// after a requeue, or on a machine that has come late.
+bool is_program_repeated();
+
 // Whether `blockwork slurm` runs this process. A script that is requeued gives its commands again.
 bool is_in_batch_script();
 

@@ -5,10 +5,12 @@ import os
 from collections.abc import Hashable, Mapping
 from typing import Any
 
+from .. import _engine
 from .._errors import BadInput
 from .._fingerprint._arguments import library_call
+from .._reading import _ahead, _arrays_ahead
 from .._reading._graphs import given_name
-from .._writing import _encoding
+from .._writing import _encoding, _outputs
 from . import _appending
 from ._computation import Computation
 from ._compute_blocks import named_chunks
@@ -80,12 +82,17 @@ def _compute_dataset(dataset: Any, output: Any, chunks: Any, append_dim: Hashabl
     if append_dim is None:
         return Computation(dataset, named, encoding, options, fixed_types=fixed_types).run(output)
     Fields.check_output(output)
-    if not (succession := _appending.succession_of(output, dataset, append_dim)).stamp:
+    record = _outputs.absolute(output).rstrip("/")
+    succession = _appending.succession_of(output, dataset, append_dim)
+    append = _appending.Append(output, dataset, append_dim, encoding) if succession.stamp else None
+    may_be_behind = _engine.is_program_repeated() and not _ahead.has_been_reached(record)
+    _ahead.note([record], bool(may_be_behind and append and append.is_followed()))
+    if not append:
         return Computation(dataset, named, encoding, options, succession, fixed_types).run(output)
-    append = _appending.Append(output, dataset, append_dim, encoding)
     if append.end_in_record is not None:
-        stand_in(options)
-        return append.result()
+        stand_in(os.fsencode(record), options)
+        _arrays_ahead.allow(returned := append.result())
+        return returned
     joined, encodings = append.joined()
     named = named_chunks(chunks or append.chunks(), dict(joined.sizes))
     return append.result(Computation(joined, named, encodings, options, succession, append.fixed_types).run(output))

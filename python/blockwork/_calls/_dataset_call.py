@@ -14,7 +14,7 @@ from .._errors import BadInput, JobFailed
 from .._fingerprint._digest import Lookup, digest_of, without_remarks
 from .._plans import _fields, _merging, _sources
 from .._plans._block import Answer, Block, with_block
-from .._reading import _ahead, _input, _maps, _threads
+from .._reading import _input, _maps, _threads
 from .._writing import _outputs, _read_back
 from .._writing._dataset_output import Box, DatasetOutput
 from . import _matching
@@ -46,7 +46,6 @@ def identity_of(variables: Mapping[Hashable, Any]) -> str:
 def in_memory(dataset: Any, reader: _input.Input) -> Any:
     """Computes the small variables that the script holds. The job is refused if their files change meanwhile."""
     lazy = [one.data for one in dataset.variables.values() if one.chunks is not None]
-    _ahead.refuse(arrays=dataset.variables.values())
     with reader.files.reading(lazy), _threads.pool_for(*lazy) as pool:
         return dataset.compute(scheduler="threads", pool=pool)
 

@@ -10,7 +10,7 @@ from .._plans._job import Job
 from .. import _engine
 
 
-def stand_in(options: Mapping[str, Any]) -> None:
+def stand_in(record: bytes, options: Mapping[str, Any]) -> None:
     """A resume finds its jobs by their places, and on separate machines only a job chooses the one that goes on."""
     if _node.shared_name() and not _engine.takes_turns():  # Such a node has only one job to give.
         return
@@ -19,5 +19,5 @@ def stand_in(options: Mapping[str, Any]) -> None:
     job.add_to_fingerprint(digest_of(present_call().describe()))
     job.load(lambda: None, rereadable=True)
     job._useful_processes = 1
-    job._plan.stand_in()
+    job._plan.stand_in(record)
     job._run_here(_options.run_options(options), None)  # On one host this launches nothing.

@@ -15,6 +15,7 @@ from .. import _engine
 from .._fingerprint import _identity
 from .._launching._recipes import remade
 from .._errors import BadInput
+from . import _ahead
 from ._packing import IN_STORED_UNITS, PACKING
 
 Paths = str | os.PathLike | Iterable[str | os.PathLike]
@@ -257,7 +258,9 @@ def expanded_paths(paths: Paths) -> list[str]:
             raise BadInput(f"no file matches {paths}")
         paths = found
     listed = [paths] if isinstance(paths, (str, os.PathLike)) else paths
-    return _engine.expand_urls(list(map(_identity.absolute, listed)))
+    expanded: list[str] = _engine.expand_urls(list(map(_identity.absolute, listed)))
+    _ahead.refuse(expanded)
+    return expanded
 
 
 @overload

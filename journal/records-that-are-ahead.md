@@ -1,0 +1,26 @@
+# Records that are ahead of their script
+
+2027-01-09
+
+## The problem
+A resume runs a script from its first line, and passes the calls that have finished. [It may pass an append](finished-appends.md) that later ones have followed. The code after that call then
+[reads the longer record](bugs/a-resumed-script-reads-ahead-in-a-record-of-compute.md), and gives a wrong answer with status 0. We measured no speeds.
+
+| way | verdict |
+| --- | --- |
+| Watch the files, by inotify or by Python's audit hooks | The first sees no bucket, and the second no library in C. |
+| Compare times of access | Mounts may keep none, and the append reads the record itself. |
+| Put the shorter record back while the script catches up | That cuts a confirmed record back for all its readers, and for good if the resume dies. |
+| Refuse when the script comes to the later append | By then it has printed its wrong numbers. It also refuses the scripts that have read nothing. |
+| Refuse the earlier append, unless the analyst gives a word for just this | Built, as `--any-length`, and taken out. It was sound on one host, on separate machines and under Slurm. But it refused every loop of appends, also one that follows the guides, and a requeue has nobody to give the word. |
+| Have `bw.open` and `open_labels` show the shorter record | Not built. The job on it would still match no saved one, and `tracks` reads its catalog in C++. |
+| **Refuse whatever Blockwork is asked to open or read there** | Chosen. It leaves the script's own code open. |
+
+## The rule
+From an append that finds its record longer, until one that reaches the end, no call of Blockwork opens that record or takes a lazy array of it. The exception is what the append has returned, which ends with its own part.
+
+The census knows from its note that it has been followed. `compute` knows only that the record goes on beyond its part, which any script may find if it is run again.
+So it heeds that only in a resume, after a requeue, and on a machine that is started after the first job.
+
+A machine can also fall behind after its call has returned, since the others do not wait for it. It notices that at the job which has replaced the output, and
+[leaves the program](bugs/a-stalled-machine-reads-the-output-of-a-later-job.md) before it can become the leader.
