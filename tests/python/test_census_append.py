@@ -128,6 +128,15 @@ def test_a_large_catalog_keeps_its_files(jobs, request, table, at):
     record.run(0, 1, "")  # so the seals are right
 
 
+def test_an_idle_append_that_is_repeated_writes_the_same_bytes(jobs):
+    record = Record(jobs, "parquet", shape=(3, 1, 30, 40))
+    for _ in range(2):
+        record.run(0, 3)
+    before = contents(jobs.folder, record.names)
+    record.run(0, 3)
+    assert contents(jobs.folder, record.names) == before
+
+
 def test_no_earlier_cell_is_read(jobs):
     record, store = Record(jobs), jobs.folder / "ocean.zarr"
     whole = xr.concat([xr.load_dataset(file, decode_times=False) for file in record.files], "time")

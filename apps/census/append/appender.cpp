@@ -336,8 +336,11 @@ void Appender::prepare(Outputs& outputs, std::size_t cutoff, const Input& input)
       const Earlier& earlier = earlier_.at(path);
       note.root = earlier.note->root_or(earlier.stamp);
       note.past = earlier.note->past;
-      if (earlier.note->now == base_)
-        note.past.push_back(name_in_past(earlier.stamp));  // unless it is cut back
+      // Unless it is cut back. An idle append that is repeated must write the same bytes.
+      Note last = earlier.note.value();
+      last.tracks = note.tracks;  // which is not read back
+      if (last.now == base_ && note.text() != last.text())
+        note.past.push_back(name_in_past(earlier.stamp));
     }
     bw::detail::Succession made{.note = note.text(), .kept = kept};
     if (is_in_script_) {
