@@ -245,3 +245,12 @@ def test_it_resumes_unasked(jobs, script, atlas, in_python):
     job.kill()
     assert not (jobs.folder / "tracks.nc").exists() and jobs.resume(job).wait() == 0, jobs.latest.stderr
     check(jobs.folder / "tracks.nc", *expected(atlas / "eddies.nc", links))
+
+
+@pytest.mark.parametrize("time", [{"units": "months since 2020-1-15"}, {"calendar": "gregorian_proleptic"}], ids=str)
+def test_times_that_xarray_cannot_decode_stay_numbers(tmp_path, time):
+    with netCDF4.Dataset(swirls((3, 1, 24, 40)).write(tmp_path / "ocean.nc"), "a") as file:
+        file["time"].setncatts(time)
+    bw.census(tmp_path / "ocean.nc", output=tmp_path / "eddies.nc", processes=1)
+    atlas = bw.tracks(tmp_path / "eddies.nc", tmp_path / "tracks.nc", processes=1)
+    assert set(atlas.time.values) == {0, 1, 2} and "since" in atlas.time.units

@@ -46,6 +46,7 @@ def tracks(catalog: str | os.PathLike, output: str | os.PathLike, *, min_length:
     Returns:
         The file, opened lazily (docs/spec/tracks.md). The catalog's columns lie along `obs`, track after
         track. Each track's `birth`, `death`, `length`, `distance` and `mean_speed` lie along `trajectory`.
+        Times that xarray cannot decode stay numbers.
 
     Example:
         >>> import blockwork as bw
@@ -72,6 +73,9 @@ def tracks(catalog: str | os.PathLike, output: str | os.PathLike, *, min_length:
     job.self_contained()
     job.run(**options)
     LibraryCall._refuse_if_replaced(plan, output)
-    atlas = _read_back.open_dataset(output)
+    try:
+        atlas = _read_back.open_dataset(output)
+    except ValueError:  # The census knows units and calendars that xarray does not, such as "months since".
+        atlas = _read_back.open_dataset(output, decode_times=False)
     LibraryCall._refuse_if_replaced(plan, output)  # from here on, the dataset sees to that itself
     return atlas
