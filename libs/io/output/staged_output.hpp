@@ -105,7 +105,7 @@ class StagedOutput : public Interface,
     auto summary = from_bytes<OutputSummary>(bytes);
     row_count_ = summary.rows;
     if (summary.is_amended) amended_stamp_ = summary.stamp;
-    destination_.set_stamp(stamp_of_sequel(destination_, summary.drafts).value_or(summary.stamp));
+    destination_.set_stamp(other_stamp_of(summary).value_or(summary.stamp));
     for (const std::string& id : summary.drafts) destination_.add_draft(id);
   }
 
@@ -113,7 +113,7 @@ class StagedOutput : public Interface,
     const std::optional<Occupant> occupant = destination_.area().occupant();
     const std::string stamp = occupant ? occupant->stamp : "";
     const auto own = from_bytes<OutputSummary>(summary);
-    return !stamp.empty() && (stamp == own.stamp || stamp_of_sequel(destination_, own.drafts));
+    return !stamp.empty() && (stamp == own.stamp || other_stamp_of(own));
   }
 
   std::string recorded_seal() const final {
@@ -168,6 +168,13 @@ class StagedOutput : public Interface,
   std::int64_t row_count_ = 0;  // of a table, once it is complete
 
  private:
+  // That of what has the name now, if it counts as this publication although its stamp differs.
+  std::optional<std::string> other_stamp_of(const OutputSummary& own) const {
+    if (auto stamp = stamp_of_sequel(destination_, own.drafts)) return stamp;
+    if (own.is_amended || own.stamp.empty()) return std::nullopt;
+    return stamp_of_restored(destination_, own.stamp, own.drafts);
+  }
+
   PieceStager stager_;
   std::optional<std::string> amended_stamp_;
 };

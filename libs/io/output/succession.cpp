@@ -45,6 +45,19 @@ std::optional<std::string> stamp_of_sequel(const Destination& destination,
   return std::nullopt;
 }
 
+std::optional<std::string> stamp_of_restored(const Destination& destination,
+                                             const std::string& stamp,
+                                             const std::set<std::string>& drafts) try {
+  if (!destination.is_in_bucket() || destination.format() == Format::zarr) return std::nullopt;
+  const std::optional<Occupant> occupant = destination.area().occupant();
+  if (!occupant || occupant->stamp == stamp || !drafts.contains(occupant->edition()) ||
+      !occupant->is_intact(Scrutiny::in_full))
+    return std::nullopt;
+  return occupant->stamp;
+} catch (const BadInput&) {
+  return std::nullopt;
+}
+
 // An output with this job's note may be that of the same append. That is known once the draft is
 // sealed: the two must then be equal.
 void copy_earlier_output(const Destination& destination, const std::function<void()>& copy) try {

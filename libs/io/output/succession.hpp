@@ -24,6 +24,12 @@ class Successor {
 std::optional<std::string> stamp_of_sequel(const Destination& destination,
                                            const std::set<std::string>& drafts);
 
+// The same if it is one of those drafts, put back in its bucket. Its ETag then differs from
+// `stamp`, unless it was sent in the same parts. It reads the whole object.
+std::optional<std::string> stamp_of_restored(const Destination& destination,
+                                             const std::string& stamp,
+                                             const std::set<std::string>& drafts);
+
 // Calls `copy` if the output keeps anything. That reads the earlier output as if it were input.
 void copy_earlier_output(const Destination& destination, const std::function<void()>& copy);
 
