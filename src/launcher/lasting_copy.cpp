@@ -57,10 +57,10 @@ bool has_commit_that_outlasts_machines(const Record& record, bool reads_orphaned
          });
 }
 
-void remove_lasting_copy(const PreparedJob& job, const Record& record) {
+void remove_lasting_copy(const PreparedJob& job, const Record& record, bool may_complain) {
   if (job.setup.lasting.place.empty() || record.counters.commits == 0) return;
   const std::optional<std::string> left = remove_lasting_copy(job.setup.lasting, record);
-  if (left && record.lasting)
+  if (left && record.lasting && may_complain)
     say("the lasting copy is no longer needed, but could not be removed; delete " + *left);
 }
 

@@ -15,6 +15,6 @@ LastingSetup lasting_setup_for(const RunOptions& options, const JobFile& file,
 bool has_commit_that_outlasts_machines(const Record& record, bool reads_orphaned_stores);
 
 // Call it once the record's result has been published.
-void remove_lasting_copy(const PreparedJob& job, const Record& record);
+void remove_lasting_copy(const PreparedJob& job, const Record& record, bool may_complain);
 
 }  // namespace bw

@@ -17,7 +17,7 @@ void begin_finish(const PreparedJob& job, const Record& record, Hash digest) {
   RoleLease::Answer answer{};
   wait_for_ledger(
       [&] {
-        answer = try_to_begin_finish(*registers, record, digest, are_others_gone);
+        answer = try_to_begin_finish(*registers, record, digest, are_others_gone, job.resumed_in);
         return answer != RoleLease::Answer::unanswered;
       },
       [&] {

@@ -27,7 +27,8 @@ struct PreparedJob {
   bool was_here_before = false;  // the directory already held the job
   bool runs_again = false;       // in this launcher, since its last result was void
   bool was_resumed_after_end =
-      false;  // That says that the launchers which had its result are gone.
+      false;                          // That says that the launchers which had its result are gone.
+  std::optional<Epoch> resumed_in{};  // that of the record which a resume has found
 
   void tell_dir() const {
     if (std::exchange(is_dir_untold, false)) say("the job's directory is " + dir.path().string());

@@ -1,5 +1,7 @@
 """The lasting copy and orphaned stores: a job goes on although every machine has gone."""
 
+import contextlib
+import functools
 import os
 import re
 import shutil
@@ -11,6 +13,7 @@ from fleets import Fleets
 from harness import BLOCKWORK, ROOT, blockwork, send_signal, wait_until
 from loads import Census
 from outputs import Writing
+from request_hook import hooked, refusal
 from shim import FOR_EVER
 
 BUCKET = "s3://bucket/ledgers"
@@ -89,6 +92,28 @@ def test_a_job_that_was_done_but_not_published_is_finished_by_new_machines(jobs)
     fleets.start(2).finish()
     fleets.check_never_went_behind(saved)
     assert objects_in(fleets.ledger) == []
+
+
+def test_the_copy_goes_although_the_publisher_dies_as_it_removes_that(jobs, s3, drill, monkeypatch):
+    fleets, dead = Fleets(jobs, drill, node_options="--lasting-copy s3://bucket/copies"), []
+
+    def kill_the_publisher(number, request):
+        if request.method == "DELETE" and '"answer"' in (node := fleets.nodes[number]).stdout:
+            send_signal(node.processes(), signal.SIGKILL)
+            dead.append(node)
+            return refusal(503, "SlowDown")
+        return request.send()
+
+    with contextlib.ExitStack() as proxies:
+        for number in range(2):
+            proxies.enter_context(hooked(s3, monkeypatch, functools.partial(kill_the_publisher, number)))
+            fleets.start(1)
+        fleets.advance_until(lambda status: sum(machine["alive"] for machine in status["machines"]) == 2)
+        fleets.commit()
+        assert objects_in_bucket(s3)
+        fleets.shim.allow(FOR_EVER)
+        assert sorted(node.wait() for node in fleets.nodes) == [-signal.SIGKILL, 0]
+    assert dead and objects_in_bucket(s3) == []
 
 
 def test_stores_in_the_shared_folder_need_no_third_copy_and_serve_fewer_machines(jobs, load):

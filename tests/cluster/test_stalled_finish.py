@@ -78,6 +78,15 @@ def test_a_resume_that_knows_of_no_stalled_holder_is_told_of_it(jobs, start_node
 
 
 @pytest.mark.long
+def test_once_it_has_been_told_a_resume_goes_on_although_the_refused_result_is_lost_too(jobs, start_node):
+    ash, birch = stall_the_only_holder(jobs, start_node)
+    ash.kill()
+    unaware = jobs.resume(birch)
+    assert unaware.wait() == 1 and "fell silent in `finish`" in unaware.stderr
+    assert jobs.resume(ash).outcome()["answer"]
+
+
+@pytest.mark.long
 @pytest.mark.known_issue("a-holder-that-was-declared-stopped-overwrites-a-file-of-finish")
 def test_a_holder_that_was_declared_stopped_leaves_the_file_of_finish_alone(jobs, start_node):
     ash, birch = stall_the_only_holder(jobs, start_node)

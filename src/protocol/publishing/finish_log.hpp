@@ -15,7 +15,8 @@ namespace bw {
 // Says whether `finish` may be given the result of this record. If unanswered, call it again.
 // `digest` is a hash of its outputs and merged values, wherever their pieces are kept.
 // `are_others_gone` is the user's word that no `finish` of an earlier result is still running.
+// So is a resume that began at `resumed_in`, if a result of that epoch or before has been refused.
 RoleLease::Answer try_to_begin_finish(Registers& registers, const Record& record, Hash digest,
-                                      bool are_others_gone);
+                                      bool are_others_gone, std::optional<Epoch> resumed_in);
 
 }  // namespace bw
