@@ -134,6 +134,24 @@ def test_a_job_on_a_c_grid_must_say_where_each_array_lies():
     assert_close(bw.open("out.zarr", "result").values, truth("mom", "uv"))
 
 
+@pytest.mark.parametrize("names", [dict(y="yq"), dict(x="xq"), dict(y="yq", x="xq")], ids=str)
+def test_an_array_whose_points_nothing_places_does_not_get_the_fold_of_another(names):
+    t, v = arctic("mom")[0], arctic("mom", "v")[0].rename(names)
+    bare = v.reset_coords(drop=True)
+    job = bw.Job.like(t, ghost=DEPTH, periodic="x")
+    job.load(lambda block: dict(t=block.read(t), v=block.read(bare)))
+    for like in None, bare:
+        with pytest.raises(bw.BadInput, match="nothing tells where the points"):
+            job.swap_ghosts("v", fold="vector", like=like)
+    with pytest.raises(bw.BadInput, match="nothing tells where the points"):
+        job.label(bare, above=0)
+    for like in "v", v.values, v.to_dataset(), v.expand_dims(time=3):
+        with pytest.raises(bw.BadInput, match="`like` must be a variable"):
+            job.swap_ghosts("v", fold="vector", like=like)
+    for like in t, t.reset_coords(drop=True):
+        job.swap_ghosts("t", fold="scalar", like=like)
+
+
 def test_the_coordinates_of_a_block_go_on_too():
     def slope(sea):
         return (sea.t * sea.lat).differentiate("y")
@@ -222,6 +240,17 @@ def test_a_box_that_was_cut_by_its_maps_is_joined_at_the_seam_and_not_at_the_hol
     assert_close(east, ((box.lon + 3) % 360).where(box.lon != 27))
     with pytest.raises(bw.BadInput, match=r"hole before its cell 10.*roll\(x=-10"):
         bw.apply(abs, box, depth=1)
+
+
+@pytest.mark.parametrize("count", [2, 3, 5, 7])
+def test_the_jump_of_one_of_a_few_drifters_is_no_hole(count):
+    lon, lat = np.meshgrid(np.arange(40.), np.arange(count * 1.))
+    lon[:, 30:] += 20
+    dims = "trajectory", "obs"
+    for regions in 2, 1:
+        field = xr.DataArray(np.isfinite(lon), {"lon": (dims, lon, EAST), "lat": (dims, lat, NORTH)}, dims)
+        assert len(bw.label(field, processes=1)) == regions
+        lon[1:, 20:] = np.nan
 
 
 def test_the_jump_of_one_drifter_is_no_hole():

@@ -2,6 +2,7 @@
 
 #include <blockwork/io/map_layout.hpp>
 #include <cmath>
+#include <set>
 
 #include "io/maps/cell_positions.hpp"
 
@@ -70,16 +71,19 @@ std::vector<std::int64_t> holes_along(const Coordinates2D& points, int axis) {
   std::vector<int> votes(axis == 0 ? points.rows : points.columns);
   votes.at(0) = no_hole;
   const std::int64_t width = axis == 0 ? points.columns : points.rows;
-  int lines = 0;
+  std::set<std::int64_t> lines;  // In a narrow grid, several sixteenths are one line.
   for (const int sixteenths : {8, 4, 12, 2, 14, 6, 10, 1, 15, 3, 13, 5, 11, 7, 9}) {
-    add_votes(steps_in_line(points, axis, sixteenths * width / 16), votes);
+    const std::int64_t line = sixteenths * width / 16;
+    if (!lines.insert(line).second) continue;
+    add_votes(steps_in_line(points, axis, line), votes);
     // Reading a column is slow, so no more are read for rows that three of them lack.
-    const int least = axis == 0 && ++lines >= deciding_lines ? 1 : 0;
+    const int least = axis == 0 && std::ssize(lines) >= deciding_lines ? 1 : 0;
     if (std::ranges::none_of(votes, [&](int n) { return n >= least && n < deciding_lines; })) break;
   }
   std::vector<std::int64_t> holes;
   for (std::int64_t cell = 0; cell < std::ssize(votes); ++cell) {
-    if (votes[cell] == deciding_lines || (votes[cell] > 0 && is_confirmed(points, axis, cell)))
+    if (votes[cell] == std::min<std::int64_t>(deciding_lines, width) ||
+        (votes[cell] > 0 && is_confirmed(points, axis, cell)))
       holes.push_back(cell);
   }
   return holes;

@@ -10,6 +10,7 @@ import numpy as np
 
 from .._errors import BadInput
 from .._reading._adjacency import Adjacency
+from .._reading._dimensions import names_of
 from .._reading._north_fold import AS_EDGE, Fold, Words, is_edge, is_stated_scalar, sign_is_unknown, words_for
 from .._workers import _pickling
 from ._grid import Grid
@@ -17,6 +18,15 @@ from ._grid import Grid
 # Along one axis, for the position of each block that owns some of a block's ghosts: where those lie in the owner's
 # array, and where in the block's.
 Route = dict[int, tuple[np.ndarray, np.ndarray]]
+
+
+def checked_like(grid: Grid, like: Any) -> Any:
+    if not (hasattr(like, "shape") and names_of(like) and grid._dimensions.spans(like)):
+        found = f"one of the shape {tuple(like.shape)}" if hasattr(like, "shape") and names_of(like) else (
+            f"a {type(like).__name__}")
+        raise BadInput(f"`like` must be a variable with coordinates and the grid's shape, {tuple(grid.cells)}, and not "
+                       f"{found}: give a DataArray, and select along its other dimensions with .isel")
+    return like
 
 
 def needed(grid: Grid, adjacency: Adjacency, fields: Sequence[Any], given: Words, loaded: Sequence[Any]) -> list[Fold]:

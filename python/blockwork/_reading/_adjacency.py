@@ -116,8 +116,7 @@ class Adjacency:
             if axis.role in (Role.x, Role.y, Role.unknown) and (
                     (fold.x not in dims and abs(axis.length - fold.columns) <= 1)
                     or (fold.y not in dims and abs(axis.length - fold.rows) <= 1 and dim in reaching)):
-                raise BadInput(f"nothing tells where the points along {dim} lie on the north fold: assign their "
-                               f"longitudes and latitudes as coordinates; or {AS_EDGE}")
+                raise _points_are_unknown(dim)
         return fold if fold.y in dims else None
 
     def _fold_on(self, plane: Plane, periodic: Collection[Hashable], reaching: Collection[Hashable]) -> Fold | None:
@@ -132,17 +131,23 @@ class Adjacency:
         _refuse_repeated_columns(plane, x)
         return Fold(y, x, plane.sizes[y], plane.sizes[x], fold.row_sum, fold.column_sum, fold)
 
-    def fold_on_grid(self, grid: Any, reaching: Collection[int], remedy: str = _DROP_OTHERS) -> Fold | None:
+    def fold_on_grid(self, grid: Any, reaching: Collection[int], remedy: str | None = None) -> Fold | None:
         """That at the end of one of those axes of a job's grid. Its y and x are the numbers of axes.
 
         The cells of a step that have no maps of their own may lie on the points of any field, so those must agree.
+        Fields without maps count too, if the step has a `remedy` other than to drop maps.
         """
         fields = [self._own] if self._planes_of(self._own) else self._fields
         located = filter(self._planes_of, fields if grid._periodic_axes else ())
         if len(folds := {self._fold_by_axes(grid, one, reaching) for one in located}) > 1:
             raise BadInput("the job's variables lie on different points, as u and v of a C-grid do, and those cross "
-                           f"the north fold differently: {remedy}; or {AS_EDGE}")
-        return next(iter(folds), None)
+                           f"the north fold differently: {remedy or _DROP_OTHERS}; or {AS_EDGE}")
+        if (fold := next(iter(folds), None)) is None:
+            return None
+        for one in [one for one in fields if one is self._own] or (fields if remedy else []):
+            if not self._planes_of(one) and self._fold_by_axes(grid, one, reaching) != fold:
+                raise _points_are_unknown(grid._dimensions._names_on_grid(one)[fold.y])
+        return fold
 
     def _fold_by_axes(self, grid: Any, located: Any, reaching: Collection[int]) -> Fold | None:
         known = grid._dimensions
@@ -181,6 +186,11 @@ class Adjacency:
                 raise BadInput(f'fold="vector" would also change the sign of {what}, which seems to be a scalar: give '
                                f"{FOR_EACH}")
         return [fold and dataclasses.replace(fold, negates=word == "vector") for fold, word in zip(folds, words)]
+
+
+def _points_are_unknown(dim: Hashable) -> BadInput:
+    return BadInput(f"nothing tells where the points along {dim} lie on the north fold: assign their longitudes and "
+                    f"latitudes as coordinates; or {AS_EDGE}")
 
 
 def _refuse_repeated_columns(plane: Plane, x: Hashable) -> None:
