@@ -127,6 +127,8 @@ SETTINGS = {
                           {"lib/physics.py": f"NAMES = {NAMES}"}, "resume"),
     "a set behind an object of NumPy": (WALKS + "\nhidden = np.vectorize(lambda cell, value=value: value())\n"
                                         "value = lambda: int(hidden(0))", {}, "resume"),
+    "a set in an array's attributes": (f"import xarray\nsst = xarray.DataArray([1.], attrs=dict(names={NAMES}))\n"
+                                       "value = lambda: " + WEIGHED.format("sst.attrs['names']"), {}, "resume"),
     "a set that is given to a method called add": (
         f"names = {NAMES}\nclass Sum:\n    def add(self, among): return {WEIGHED.format('among')}\n"
         "value = lambda: Sum().add(names)", {}, "resume"),
@@ -442,7 +444,6 @@ def test_a_modules_flag_is_not_sent_without_the_table_that_it_guards(tmp_path, p
     assert printed_here_and_there(tmp_path, pool, module, "sea.density()") == ["1025.0\n"] * 2
 
 
-@pytest.mark.known_issue("a-pool-misses-a-setting-beside-a-large-table")
 def test_a_setting_beside_a_large_table_is_sent(tmp_path, pool):
     module = "BASE, table = 1000, np.zeros(40_000)\ndensity = lambda: BASE + table[0]"
     assert printed_here_and_there(tmp_path, pool, module, "sea.BASE = 1025") == ["1025.0\n"] * 2

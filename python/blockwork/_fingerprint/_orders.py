@@ -6,6 +6,7 @@ result in its own. See journal/orders-of-sets.md.
 """
 
 import collections
+import copy
 import dis
 import enum
 import functools
@@ -20,7 +21,7 @@ from typing import Any
 
 import numpy as np
 
-from ._code import imports_of, instructions, is_analysts, is_analysts_code, variables_of
+from ._code import imports_of, instructions, is_analysts, is_analysts_code, names_in_code, variables_of
 from ._digest import is_gone
 from ._variables import referents
 from .._errors import BadInput
@@ -32,7 +33,7 @@ class _Use(enum.IntEnum):
     DERIVES = 2  # it may see that of a set which it makes from this one, and which the hashes decide
 
 
-_BLIND_FUNCTIONS = {"all", "any", "bool", "isinstance", "len", "max", "min", "sorted"}
+_BLIND_FUNCTIONS = {"all", "any", "bool", "isinstance", "len", "max", "min", "sorted", "type"}
 _BLIND_METHODS = {"__contains__", "add", "discard", "isdisjoint", "issubset", "issuperset"}
 _TESTS = ("POP_JUMP", "TO_BOOL", "UNARY_NOT", "POP_TOP")
 _MAKERS = {"difference", "frozenset", "intersection", "set", "symmetric_difference", "union"}
@@ -86,6 +87,12 @@ class _Uses:
                     uses.append(self._at(steps, at, _Use.DERIVES))
         return max(uses)
 
+    @functools.cached_property
+    def may_compare_types(self) -> bool:
+        """As in `type(names) is set`, which is false for an `InOrder`."""
+        return any(names & {"type", "__class__"} and names & {"set", "frozenset"}
+                   for names in map(names_in_code, self._codes))
+
     def _in(self, code: types.CodeType, name: str) -> _Use:
         if (name, code) not in self._known:
             self._known[name, code] = _Use.WALKS  # for a function that calls itself
@@ -133,7 +140,7 @@ class _Uses:
     def _in_call(self, steps: list[dis.Instruction], at: int, call: int, seen: _Use) -> _Use:
         start = _span(steps[call])[0]
         callee = [step.argval for step in steps[:at] if step.opcode in dis.hasname and _span(step)[0] == start][-1:]
-        if start == _span(steps[at])[0] or _MAKERS.intersection(callee):
+        if start == _span(steps[at])[0] or (_MAKERS | {"copy", "deepcopy"}).intersection(callee):
             return self._at(steps, call + (steps[call].opname == "PRECALL"), _Use.DERIVES)
         place = _place_in_call(steps, at, call)
         uses = [self._in(code, code.co_varnames[place]) if place < code.co_argcount else seen
@@ -179,6 +186,10 @@ def _named_parts(value: Any) -> Iterator[tuple[str, Any]]:
 
 def _parts(value: Any) -> list[tuple[str, Any]]:
     """Each with its name, if it has one. The sets that a library keeps are its own affair."""
+    if type(value).__name__ in ("DataArray", "Dataset") and type(value).__module__.startswith("xarray."):
+        holders = [value, *(value.variables.values() if hasattr(type(value), "data_vars") else ())]
+        return [pair for one in holders for name, held in one.attrs.items() if _is_set(held)
+                for pair in [("attrs", one.attrs), (str(name), held)]]
     if not (issubclass(kind := type(value), _HOLDERS) or is_analysts(str(kind.__module__))
             or kind.__name__ == "Namespace"):
         return [("", inspect.getattr_static(value, "__wrapped__", None))] if callable(value) else []
@@ -246,6 +257,7 @@ class Orders:
             use = max(map(uses.of, names[id(one)]))
             # It may be passed on in ways that cannot be followed, and so go into any set that the functions make.
             self._add(one, max(names[id(one)]), use and max(use, uses.of_made_sets))
+        self._needs_plain_sets = bool(self.sets) and uses.may_compare_types
 
     def _add(self, members: Any, name: str, use: _Use) -> None:
         if len(members) > 1 and use:
@@ -258,7 +270,7 @@ class Orders:
 
     def recipe(self, members: Any) -> tuple[type, list[Any], Any]:
         """The arguments of `in_order` for one of `sets`."""
-        filling = _filling(members) if id(members) in self._sources else None
+        filling = _filling(members) if id(members) in self._sources or self._needs_plain_sets else None
         return set if isinstance(members, set) else frozenset, list(members), filling
 
     def digests(self, digest_of: Callable[[Any], str]) -> dict[str, str]:
@@ -267,7 +279,7 @@ class Orders:
         for words, members in self._by_seed:
             found[words].append(digest_of([hash("blockwork"), _table_of(members)]))
         for words, members in self.sets:
-            found[words].append(digest_of(list(members)))
+            found[words].append(digest_of([*members, self._needs_plain_sets and isinstance(members, InOrder)]))
         return {words: " ".join(sorted(digests)) for words, digests in sorted(found.items())}
 
     def refuse_addresses(self) -> None:
@@ -299,6 +311,9 @@ class InOrder:
         members = f"{{{repr(list(self))[1:-1]}}}" if self else ""
         return members if members and isinstance(self, set) else f"{type(self).__name__}({members})"
 
+    def __deepcopy__(self: Any, memo: dict[int, Any]) -> Any:
+        return type(self).__bases__[1](copy.deepcopy(list(self), memo))
+
     def __reduce_ex__(self: Any, protocol: Any) -> tuple:
         return in_order, (type(self).__bases__[1], list(self))
 
@@ -307,4 +322,6 @@ _IN_ORDER: dict[type, type] = {kind: type(kind.__name__, (InOrder, kind), {}) fo
 
 
 def in_order(kind: type, members: list[Any], filling: Any = None) -> Any:
-    return _IN_ORDER[kind](members, filling)
+    """A plain set, if that has this order."""
+    plain = kind(filling or members)
+    return plain if list(plain) == members else _IN_ORDER[kind](members, filling)

@@ -6,8 +6,9 @@ import importlib
 import inspect
 import io
 import pickle
+import re
 import sys
-from collections.abc import Collection, Iterable
+from collections.abc import Collection, Iterable, Mapping
 from typing import Any, cast
 
 import cloudpickle
@@ -15,23 +16,27 @@ import numpy as np
 
 from .. import _engine
 from .._errors import BadInput
-from .._fingerprint._code import imports_of, is_analysts, is_analysts_code
+from .._fingerprint._code import imports_of, is_analysts, is_analysts_code, names_in_code
 from .._fingerprint._digest import Digest, _kinds
 from .._fingerprint._orders import InOrder, Orders, in_order
 from .._plans._block import Answer, Merged
 from .._plans._grid import Grid
 from .._reading._datasets import Dataset, Variable
 from .._reading._xarray import _NETCDF
+from . import _caches
+from ._compiled import refuse_stale_functions
 from ._held_files import HeldByXarray, recipe_of_map
 from ._imported_values import ReceivedValues, SentValues
 from ._loaded_code import LoadedCode
-from ._module_settings import ModuleSettings
+from ._module_state import CannotLoad, ModuleState
 from ._settings import Settings
 from ._shared_objects import Place, SharedObjects
 
 # The analyst's classes that a client has sent, by their ids there. An answer names them by those, since cloudpickle
 # would replace the methods of the client's class by copies, which have their own copy of the script's variables.
 _sent_classes: dict[int, type] = {}
+
+_MAX_UNNAMED_BYTES = 256 << 20  # of a value that is sent although the job may not use it
 
 
 def _handle(kind: type, attributes: dict[str, Any]) -> Any:
@@ -85,14 +90,37 @@ def _cached(function: Any, parameters: dict[str, Any]) -> Any:
     return functools.lru_cache(**parameters)(function)
 
 
+def _dispatches(value: Any) -> bool:
+    """Whether `functools.singledispatch` has made it."""
+    return inspect.isfunction(value) and value.__code__.co_qualname == "singledispatch.<locals>.wrapper"
+
+
+def _register(function: Any, registry: dict[type, Any]) -> None:
+    for kind, one in registry.items():
+        function.register(kind, one)
+
+
+def _masked(cells: np.ndarray, mask: Any, fill_value: Any, is_hard: bool) -> Any:
+    array: Any = np.ma.MaskedArray(cells, mask, hard_mask=is_hard, shrink=False)
+    array._fill_value = fill_value  # The constructor would cast the default, which need not fit the cells.
+    return array
+
+
+def _named_in_queries(functions: Iterable[Any], texts: Iterable[str]) -> list[tuple[Any, dict[str, Any]]]:
+    """The script's variables that pandas takes from each function's globals, as for `table.query("a > @limit")`."""
+    names = set(re.findall(r"@(\w+)", " ".join(texts)))
+    return [(one, {name: one.__globals__[name] for name in names & one.__globals__.keys()}) for one in functions
+            if names and inspect.isfunction(one) and {"eval", "query"} & names_in_code(one.__code__)]
+
+
 class Freezer(cloudpickle.Pickler):
     """Each `dump` adds a value, which shares its objects with the earlier ones. `job` is the one that is to run.
 
     A client gives `shared`. Without that, it freezes a machine's answer.
     """
 
-    def __init__(self, job: Any = None, shared: SharedObjects | None = None) -> None:
-        self.file = io.BytesIO()
+    def __init__(self, job: Any = None, shared: SharedObjects | None = None, file: io.BytesIO | None = None) -> None:
+        self.file = file or io.BytesIO()
         super().__init__(self.file)
         self._job = job
         self.code: list[Any] = []  # the analyst's functions, classes and modules that it has met
@@ -125,15 +153,19 @@ class Freezer(cloudpickle.Pickler):
         if isinstance(value, _engine.Links):
             made_from = vars(value).get("made_from")
             return (Grid.adjacent, made_from) if made_from else (_links, (value._targets(),))
-        if type(value).__name__ == "_lru_cache_wrapper" and value.__module__ == "__main__":
-            return _cached, (value.__wrapped__, value.cache_parameters())
+        if recipe := self._recipe_from_functools(value):
+            return recipe
         if "numba.StencilFunc" in (kinds := _kinds(cast(Any, type(value)))):
             return _stencil, (value.kernel_ir.func_id.func, value.mode, value.options)
+        if "numba.DUFunc" in kinds and hasattr(value, "__wrapped__"):  # Its own pickle forgets what it wraps.
+            return *value.__reduce__()[:2], value.__wrapped__, None, None, functools.update_wrapper
         if "pandas.NDFrame" in kinds and (own := {name: one for name, one in vars(value).items() if name[0] != "_"}):
             make, arguments, state = [*value.__reduce_ex__(4), None][:3]
             return make, arguments, (state, own), None, None, _restore_table
         if isinstance(value, np.memmap):
             return recipe_of_map(value)
+        if type(value) is np.ma.MaskedArray:  # Its own pickle has a soft mask, and always a whole one.
+            return _masked, (value.data, np.ma.getmask(value), vars(value).get("_fill_value"), value.hardmask)
         if type(value) is np.ndarray and value.dtype.kind in "biufc" and not value.flags.forc:
             return _with_strides, (np.ascontiguousarray(value), _closed_up_strides(value))
         if type(value).__name__ in _NETCDF:
@@ -144,6 +176,43 @@ class Freezer(cloudpickle.Pickler):
             added = {name: one for name, one in vars(value).items() if name[0] != "_" and name != "grid"}
             return *recipe, added if is_extended and added else None
         return super().reducer_override(value)
+
+    def _recipe_from_functools(self, value: Any) -> Any:
+        if type(value) is functools.cached_property:  # It has a lock.
+            return functools.cached_property, (value.func,), {"attrname": value.attrname}
+        if _dispatches(value) and value.__module__ == "__main__":
+            return functools.singledispatch, (value.__wrapped__,), dict(value.registry), None, None, _register
+        if _caches.is_cache(value) and value.__module__ == "__main__":
+            entries = _caches.entries_of(value) if self.shared is not None else []
+            return (_cached, (value.__wrapped__, value.cache_parameters()),
+                    entries if entries and self.can_send(entries) else None, None, None, _caches.fill)
+        return None
+
+    def can_send(self, value: Any) -> bool:
+        """It also tells `shared` of the generators in that value."""
+        try:
+            _TrialFreezer(self._job, self.shared, _Counter()).dump(value)
+        except Exception:  # A class may say with any exception that it cannot be pickled.
+            return False
+        return True
+
+
+class _Counter(io.BytesIO):
+    """Keeps nothing, and takes only so much."""
+
+    count = 0
+
+    def write(self, data: Any) -> int:
+        self.count += (size := memoryview(data).nbytes)
+        if self.count > _MAX_UNNAMED_BYTES:
+            raise OverflowError
+        return size
+
+
+class _TrialFreezer(Freezer):
+    def can_send(self, value: Any) -> bool:
+        """A cache's entries may lead back to it."""
+        return False
 
 
 class FreezerOfCalls(Freezer):
@@ -189,6 +258,8 @@ class _DigestOfThawed(Digest):
 
     def _parts_of_code(self, value: Any) -> Iterable[Any]:
         """Cloudpickle keeps the attributes of a class, but not their order, its slots or a metaclass's own."""
+        if _dispatches(value):
+            return [value.registry]
         if not (isinstance(value, type) and is_analysts(value.__module__)):
             return super()._parts_of_code(value)
         bases, attributes = super()._parts_of_code(value)
@@ -205,7 +276,7 @@ class Fingerprint:
     """Of what may change on the way: each machine imports the analyst's modules, and opens the files, afresh."""
 
     def __init__(self, freezer: Freezer, left_out: Collection[str], steps: Any, roots: list[Any],
-                 orders: Orders) -> None:
+                 orders: Orders, asked: Mapping[Place, bool]) -> None:
         self._parts, self._left_out = [*freezer.code, *freezer.opened], {*left_out, "open"}
         self._hash = (digest := _DigestOfThawed(self._left_out)).of(self._parts, steps)
         self.imports = sorted({name for code in digest.code if inspect.isfunction(code) and is_analysts_code(code)
@@ -216,10 +287,12 @@ class Fingerprint:
         self._classes = {id(one): one for one in freezer.code if isinstance(one, type)}
         _sent_classes.update(self._classes)
         assert freezer.shared is not None
+        self._of_modules = ModuleState(asked, freezer.can_send) if freezer.code else None
         self.generators = freezer.shared.generators()
         self.generators.add_hidden(digest.values_met())
         self._settings, self._code = Settings(), LoadedCode()
-        self._of_modules = ModuleSettings() if freezer.code else None
+        self._in_queries = _named_in_queries(freezer.code, digest.words())
+        refuse_stale_functions(digest.values_met() if "numba" in sys.modules else ())
         self._orders = orders.digests(_digest_of_thawed)
         self._roots = roots if self._orders else []
         walked = {id(one) for _, one in orders.sets}
@@ -252,7 +325,9 @@ class Fingerprint:
                            "set a variable inside a module, pass its value to your function instead. If you have "
                            "changed an array since you gave it to a step, give the step a copy")
         if self._of_modules:
-            self._of_modules.apply()
+            self._of_modules.apply(self._left_out)
+        for function, variables in self._in_queries:
+            function.__globals__.update(variables)
         here = Orders(self._roots, self._left_out).digests(_digest_of_thawed) if self._orders else {}
         if others := [words for words, digest in self._orders.items() if here.get(words) != digest]:
             raise BadInput(f"the job can see {' and '.join(others)}, which is another on the pool's machines. Use "
@@ -263,5 +338,5 @@ def thaw(unpickler: pickle.Unpickler) -> Any:
     try:
         return unpickler.load()
     except (ImportError, AttributeError, OSError) as error:
-        raise BadInput(f"the pool's machines cannot load the job ({error}). They must see your modules and files "
-                       "under the same paths, as they are in this process") from None
+        raise CannotLoad(f"the pool's machines cannot load the job ({error}). They must see your modules and files "
+                         "under the same paths, as they are in this process") from None

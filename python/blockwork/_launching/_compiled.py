@@ -1,0 +1,79 @@
+"""Numba builds the values of outer variables into a function as it compiles it, and a pool's machines compile afresh.
+
+Numba does not remember those values. So the client compiles the function again, and compares the two codes.
+"""
+
+import collections
+import re
+import weakref
+from collections.abc import Iterable
+from types import FunctionType, ModuleType
+from typing import Any
+
+from .._errors import BadInput
+from .._fingerprint._code import is_analysts_code, variables_of
+from .._fingerprint._digest import _kinds, digest_of
+
+# What differs between two compilations of one function: names, labels, comments, and the lengths of names.
+_NAMES = re.compile(r'c"missing Environment[^"]*"|(c"[^"]*")|[@%!#](?:"[^"]*"|[-\w$.]+)|^\S+:| *;.*|\[\d+ x i8\]')
+
+# For each dispatcher that has passed, a digest of what it named then, and how many versions it had compiled.
+_passed: weakref.WeakKeyDictionary[Any, tuple[str, int]] = weakref.WeakKeyDictionary()
+
+
+def _dispatcher_of(value: Any) -> Any:
+    kind: Any = type(value)
+    if "numba.CPUDispatcher" in (kinds := _kinds(kind)):
+        return value
+    return getattr(value, "_dispatcher", None) if kinds & {"numba.DUFunc", "numba.GUFunc"} else None
+
+
+def _is_librarys(value: Any) -> bool:
+    code = getattr(value, "__wrapped__", value) if callable(value) else value
+    return (callable(code) or type(code) is ModuleType) and not is_analysts_code(code)
+
+
+def _lines(compiled: Any) -> collections.Counter[str]:
+    """Without the pickles, which are messages and code in object mode."""
+    return collections.Counter(_NAMES.sub(r"\1", line) for line in compiled.library.get_llvm_str().splitlines()
+                               if "pickle" not in line)
+
+
+def _compiled_again(dispatcher: Any, signature: Any) -> Any:
+    """None if it cannot be. A machine then says why."""
+    own = dispatcher.py_func
+    function = FunctionType(own.__code__, dict(own.__globals__), own.__name__, own.__defaults__, own.__closure__)
+    try:
+        fresh = type(dispatcher)(function, locals=dispatcher.locals, targetoptions=dict(dispatcher.targetoptions))
+        function.__globals__.update({name: fresh for name, one in own.__globals__.items() if one is dispatcher})
+        fresh.compile(signature)
+        return next(one for one in fresh.overloads.values() if one.signature == signature)
+    except Exception:
+        return None
+
+
+def _is_stale(dispatcher: Any, compiled: Any) -> bool:
+    """Code in object mode looks its variables up as it runs. Code from Numba's cache on disk cannot be listed."""
+    if compiled.objectmode or isinstance(compiled.type_annotation, str):
+        return False
+    own, new_lines = _lines(compiled), None
+    for _ in range(2):  # A line that only one compilation has is a matter of chance.
+        fresh = _compiled_again(dispatcher, compiled.signature)
+        found = _lines(fresh or compiled) - own
+        if not (new_lines := found if new_lines is None else found & new_lines):
+            return False
+    return True
+
+
+def refuse_stale_functions(values: Iterable[Any]) -> None:
+    for dispatcher in (one for one in map(_dispatcher_of, values) if one is not None and one.overloads):
+        function = dispatcher.py_func
+        if not is_analysts_code(function) or all(_is_librarys(one) for _, _, one in variables_of(function)):
+            continue
+        state = digest_of(function), len(dispatcher.overloads)
+        versions = list(dispatcher.overloads.values()) if _passed.get(dispatcher) != state else []
+        if any(_is_stale(dispatcher, one) for one in versions):
+            raise BadInput(f"Numba has compiled `{function.__name__}` with other values than its variables have now, "
+                           "and a pool's machines would use the new ones: define that function again, or run this job "
+                           "here, with pool=False")
+        _passed[dispatcher] = state
