@@ -17,16 +17,18 @@ thread_local Launch launch;
 
 PreparedJob with_plan(PreparedJob& job, const detail::Plan& plan) {
   const JobSetup& old = job.setup;
+  const std::vector<FileStamp> stamps = stamps_of_input(plan);
   JobSetup setup{plan,
                  old.settings,
                  old.secret,
                  old.ledger,
-                 stamp_of_input(plan),
+                 hash_of(to_bytes(stamps)),
                  old.workers,
                  old.workers_per_core,
                  old.read_cache_bytes,
                  old.memory_bytes};
   setup.joining = old.joining;
+  setup.stamps = stamps;
   setup.settings.has_second_plan = true;
   return {.dir = std::move(job.dir),
           .file = job.file,
