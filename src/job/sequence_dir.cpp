@@ -26,6 +26,10 @@ std::string name_of_serial(Hash identity) {
   return fmt::format("serial-{:016x}", digest_of(to_bytes(identity)));
 }
 
+std::string name_of_call_site(Hash identity, const std::string& site) {
+  return fmt::format("site-{:016x}", digest_of(to_bytes(identity, site)));
+}
+
 constexpr std::string_view written_prefix = "wrote-";
 
 // Nothing if the file is absent.
@@ -131,6 +135,16 @@ void SequenceDir::note_serial(int job, Hash identity, int serial) const {
   make_folder(job);
   if (serial_of(job, identity)) return;
   replace_file(folder_of(job) / name_of_serial(identity), std::to_string(serial), Durable::yes);
+}
+
+bool SequenceDir::has_call_site(int job, Hash identity, const std::string& site) const {
+  return is_there(folder_of(job) / name_of_call_site(identity, site));
+}
+
+// The second write syncs the folder for both.
+void SequenceDir::note_call_site(int job, Hash identity, const std::string& site) const {
+  storage::try_replace_file(folder_of(job) / name_of_call_site(identity, site), "", Durable::no);
+  storage::try_replace_file(folder_of(job) / name_of_call_site(identity, ""), "", Durable::yes);
 }
 
 // To read a register would make its folder.

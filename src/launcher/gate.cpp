@@ -67,6 +67,7 @@ std::optional<LaunchId> first_launch_in(Registers& registers) {
 }  // namespace
 
 bool is_said_to_be_unchanged() { return is_said(unchanged_variable); }
+bool is_any_order_allowed() { return is_said(any_order_variable); }
 
 std::optional<Ticket> draw_ticket_for(const NodeOptions& node, bool from_start) {
   std::optional<SequenceDir> sequence;
@@ -194,7 +195,7 @@ void refuse_saved_work(const std::string& resume, const std::string& from_start)
 
 void refuse_other_orders(const Record& record, const detail::Plan& plan, const JobDir& dir,
                          const JobFile& file) {
-  if (is_said(any_order_variable) || !has_work_in_other_order(record, own_ticket(plan))) return;
+  if (is_any_order_allowed() || !has_work_in_other_order(record, own_ticket(plan))) return;
   std::vector<std::string> names;
   for (const auto& [name, digest] : plan.orders) names.push_back(name);
   if (names.empty()) names.emplace_back("a variable of the environment");

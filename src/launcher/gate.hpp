@@ -13,6 +13,7 @@ inline constexpr const char* unchanged_variable = "BLOCKWORK_UNCHANGED";
 bool is_said_to_be_unchanged();
 // `--any-order` sets it to 1.
 inline constexpr const char* any_order_variable = "BLOCKWORK_ANY_ORDER";
+bool is_any_order_allowed();
 
 // For `blockwork node` and `resume`, before the program can read anything. Returns nothing if the
 // ledger does not answer.

@@ -25,6 +25,16 @@ SCRIPTS = {
     "for": "for count, member in enumerate(range(first, 4)):\n    model(member)",
     "while": "while first < 4:\n    model(first)\n    first += 1",
     "a comprehension": "[model(one['member']) for one in [dict(member=member) for member in range(first, 4)]]",
+    "map": "list(map(model, range(first, 4)))",
+    "an executor": "import concurrent.futures\nfor member in range(first, 4):\n"
+                   "    with concurrent.futures.ThreadPoolExecutor() as threads:\n"
+                   "        threads.submit(model, member).result()",
+    "indexes": "left = range(first, 4)\nfor at in range(len(left)):\n    model(left[at])",
+    "a deque": "import collections\nleft = collections.deque(range(first, 4))\nwhile left:\n    model(left.popleft())",
+    "a walrus": "left = iter(range(first, 4))\nwhile member := str(next(left, '')):\n    model(int(member))",
+    "while True": "left = list(range(first, 4))\nwhile True:\n    model(left.pop(0))\n    if not left:\n        break",
+    "a list that holds itself": "for one in [[member] for member in range(first, 4)]:\n"
+                                "    one.append(one)\n    model(one[0])",
     "no loop": "if first == 1:\n    model(1)\nmodel(2)\nmodel(3)",
 }
 
@@ -35,7 +45,7 @@ def check_resume(script, last, options=("--dir", "job1")):
     assert (resumed.stdout, Path("computed").read_text()) == ("23", "123"), resumed.stderr
 
 
-@pytest.mark.parametrize("row, last", [*((row, 1) for row in SCRIPTS), ("for", 2), ("for", 3)])
+@pytest.mark.parametrize("row, last", [*((row, 1) for row in SCRIPTS), ("for", 2), ("for", 3), ("map", 3)])
 def test_each_job_gets_its_own_result_and_is_computed_once(row, last):
     check_resume(SCRIPTS[row], last)
 
@@ -45,8 +55,17 @@ def test_so_it_is_if_the_code_names_a_directory_for_each():
 
 
 @pytest.mark.known_issue("jobs-with-one-fingerprint-are-confused-if-one-is-skipped")
-def test_so_does_one_that_is_launched_from_no_loop_of_the_script():
-    check_resume("list(map(model, range(first, 4)))", 1)
+def test_so_does_one_whose_loop_does_not_show_its_turn():
+    check_resume("def is_left():\n    return first < 4\nwhile is_left():\n    model(first)\n    first += 1", 1)
+
+
+def test_a_commit_from_another_line_is_used_only_on_the_word(tmp_path):
+    head, last = JOB.format("value = lambda: 1").replace('dir="job", ', "").rstrip().rsplit("\n", 1)
+    job = Stopped(tmp_path / "own", "", {"job.py": "import sys\nsys.argv += ['--dir', 'job']\n"
+                                         f"{head}\nif setting == 1:\n    {last}\n{last}"})
+    job.change({"setting.json": "2"})
+    assert "the line that launches it" in job.refusal("--unchanged")
+    assert job.answer("--unchanged", "--any-order") == 11
 
 
 def test_a_commit_from_another_turn_of_a_loop_is_used_only_on_the_word(tmp_path):

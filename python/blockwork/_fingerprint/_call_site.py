@@ -5,46 +5,99 @@ take the second for it. See journal/call-sites.md.
 """
 
 import ast
+import collections
 import contextlib
+import dataclasses
+import datetime
 import functools
 import inspect
 import linecache
 import os
-from collections.abc import Container, Iterator
+from collections.abc import Callable, Container, Iterator
 from pathlib import Path
-from types import FrameType
-from typing import Any
+from types import FrameType, FunctionType
+from typing import Any, TypeGuard
+
+import numpy as np
 
 from .._errors import BadInput
 from ._circumstances import is_temporary
 from ._code import is_analysts
-from ._digest import digest_of
+from ._digest import _is_start_time, digest_of
 
-Loop = tuple[int, int, list[str], bool]  # its first and last line, its variables, and whether it is a `while`
+Loop = tuple[int, int, dict[str, Callable[[Any], Any]]]  # its first and last line, and what counts of each variable
+Call = tuple[int, int, str]  # its first and last line, and the name that it calls
+
+_VALUES = (int, float, str, tuple, dict, os.PathLike, datetime.date, np.generic)
 
 
 def _names_in(node: ast.AST) -> list[str]:
     return [one.id for one in ast.walk(node) if isinstance(one, ast.Name)]
 
 
-def _targets(loop: ast.For | ast.comprehension) -> list[str]:
-    """Without the count of `enumerate`, which begins anew if the script lists only what is left to do."""
-    is_counted = isinstance(loop.iter, ast.Call) and _names_in(loop.iter.func) == ["enumerate"]
-    return _names_in(loop.target.elts[-1] if is_counted and isinstance(loop.target, ast.Tuple) else loop.target)
+def _is_call_of(node: ast.AST, name: str) -> TypeGuard[ast.Call]:
+    return isinstance(node, ast.Call) and _names_in(node.func) == [name]
+
+
+def _whole(value: Any) -> Any:
+    return [value]
+
+
+def _count(value: Any) -> Any:
+    """None unless it is a count, or has one."""
+    if type(value) is int or issubclass(type(value), np.integer):
+        return value
+    with contextlib.suppress(Exception):  # A class may say with any exception that it has no length.
+        return len(value)
+    return None
+
+
+def _list_or_count(value: Any) -> Any:
+    return list(value) if type(value) in (list, collections.deque) else _count(value)
+
+
+def _variables_of_for(loop: ast.For | ast.comprehension) -> dict[str, Callable[[Any], Any]]:
+    """A count begins anew if the script lists only what is left to do. So that of `enumerate` is left out, and that of
+    `range(len(left))` comes with its end."""
+    target, ends = loop.target, []
+    if _is_call_of(loop.iter, "enumerate") and isinstance(target, ast.Tuple):
+        target = target.elts[-1]
+    if _is_call_of(loop.iter, "range") and (bounds := loop.iter.args[:2]) and not any(map(_names_in, bounds[:-1])):
+        ends = _names_in(bounds[-1])
+    return dict.fromkeys(ends, _count) | dict.fromkeys(_names_in(target), _whole)
+
+
+def _variables_of_while(loop: ast.While) -> dict[str, Callable[[Any], Any]]:
+    """Its condition may also name a deadline."""
+    assigned = [one.target.id for one in ast.walk(loop.test) if isinstance(one, ast.NamedExpr)]
+    return dict.fromkeys(_names_in(loop.test), _list_or_count) | dict.fromkeys(
+        assigned, lambda value: None if isinstance(value, (float, datetime.datetime, datetime.timedelta)) else [value])
 
 
 @functools.lru_cache(maxsize=64)
-def _loops_in(source: str) -> list[Loop]:
+def _parsed(source: str) -> tuple[list[Loop], list[Call]]:
     loops: list[Loop] = []
+    calls: list[Call] = []
     with contextlib.suppress(SyntaxError, ValueError):  # The file has been edited since it was loaded.
         for node in ast.walk(ast.parse(source)):
             if isinstance(node, ast.While):
-                loops.append((node.lineno, node.end_lineno or 0, _names_in(node.test), True))
+                loops.append((node.lineno, node.end_lineno or 0, _variables_of_while(node)))
             elif isinstance(node, ast.For):
-                loops.append((node.body[0].lineno, node.end_lineno or 0, _targets(node), False))
+                loops.append((node.body[0].lineno, node.end_lineno or 0, _variables_of_for(node)))
             elif isinstance(node, (ast.ListComp, ast.SetComp, ast.DictComp, ast.GeneratorExp)):
-                loops += [(node.lineno, node.end_lineno or 0, _targets(one), False) for one in node.generators]
-    return loops
+                loops += [(node.lineno, node.end_lineno or 0, _variables_of_for(one)) for one in node.generators]
+            elif isinstance(node, ast.Call):
+                name = getattr(node.func, "id", getattr(node.func, "attr", ""))
+                calls.append((node.lineno, node.end_lineno or 0, name))
+    return loops, calls
+
+
+def _around(frame: FrameType) -> tuple[list[Loop], list[str]]:
+    """The loops around its present line, and the names that the line calls."""
+    loops, calls = _parsed("".join(linecache.getlines(frame.f_code.co_filename)))
+    line = frame.f_lineno or 0
+    return ([loop for loop in loops if loop[0] <= line <= loop[1]],
+            [name for first, last, name in calls if first <= line <= last])
 
 
 def _frames_of_analyst() -> Iterator[FrameType]:
@@ -55,18 +108,41 @@ def _frames_of_analyst() -> Iterator[FrameType]:
         frame = frame.f_back
 
 
+def _variable(frame: FrameType, name: str) -> Any:
+    return frame.f_locals.get(name, frame.f_globals.get(name))
+
+
 def _loop_variables(frame: FrameType) -> Iterator[tuple[str, Any]]:
-    """Of a `while`, only counts and lists. Its condition may also name a deadline."""
-    for first, last, names, is_while in _loops_in("".join(linecache.getlines(frame.f_code.co_filename))):
-        for name in names if first <= (frame.f_lineno or 0) <= last else ():
-            value = frame.f_locals.get(name, frame.f_globals.get(name))
-            if not is_while or type(value) in (int, list):
+    for _, _, variables in _around(frame)[0]:
+        for name, what_counts in variables.items():
+            if (value := what_counts(_variable(frame, name))) is not None:
                 yield name, value
 
 
-def _described(value: Any) -> str:
-    if type(value) in (list, tuple):
-        return digest_of(list(map(_described, value)))
+def _is_called_by_name(frame: FrameType, caller: FrameType) -> bool:
+    """As opposed to by `map` or an executor, whose loop is not in the script."""
+    names = _around(caller)[1]
+    return frame.f_code.co_name in names or any(
+        type(called := _variable(caller, name)) is FunctionType and called.__code__ is frame.f_code for name in names)
+
+
+def _arguments(frame: FrameType, caller: FrameType | None) -> Iterator[tuple[str, Any]]:
+    """They stand for the variables of a loop that has none. Lists and objects are left out, since they may hold the
+    results so far."""
+    if caller and _is_called_by_name(frame, caller) and all(variables for _, _, variables in _around(caller)[0]):
+        return
+    given = inspect.getargvalues(frame)
+    for name in filter(None, [*given.args, given.varargs]):
+        kind = type(value := given.locals.get(name))
+        if name != "self" and (issubclass(kind, _VALUES) or dataclasses.is_dataclass(kind)) and (
+                not _is_start_time(value)):
+            yield name, value
+
+
+def _described(value: Any, depth: int = 4) -> str:
+    """The depth is limited, since a list may hold itself."""
+    if type(value) in (list, tuple) and depth > 0:
+        return digest_of([_described(one, depth - 1) for one in value])
     if isinstance(value, (str, os.PathLike)) and os.sep in str(value) and is_temporary(Path(str(value))):
         return "" if is_temporary(Path(name := os.path.basename(str(value)))) else digest_of(name)
     with contextlib.suppress(BadInput):  # The job does not use it, or it would have been refused by now.
@@ -74,12 +150,15 @@ def _described(value: Any) -> str:
     return ""
 
 
-def call_site(left_out: Container[str]) -> tuple[list[int], dict[str, str]]:
+def call_site(left_out: Container[str], with_arguments: bool) -> tuple[list[int], dict[str, str]]:
     """The lines, and a digest of each loop's variables, by the words for them."""
     frames = list(_frames_of_analyst())
+    found = [("the loop's variable", *one) for frame in frames for one in _loop_variables(frame)]
+    if with_arguments:
+        found += [("the argument", *one) for pair in zip(frames, [*frames[1:], None]) for one in _arguments(*pair)]
     turns: dict[str, str] = {}
-    for name, value in (variable for frame in frames for variable in _loop_variables(frame)):
+    for kind, name, value in found:
         if name not in left_out:
-            words = f"the loop's variable `{name}`"
+            words = f"{kind} `{name}`"
             turns[words] = turns.get(words, "") + _described(value)
     return [frame.f_lineno for frame in frames], turns

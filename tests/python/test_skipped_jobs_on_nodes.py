@@ -1,0 +1,88 @@
+"""On separate machines too, a resume that skips one of several jobs with one fingerprint confuses none."""
+
+import os
+import sys
+from pathlib import Path
+
+import pytest
+from scripts import resume_nodes, start_nodes, stop_nodes, write
+from test_slurm import slurm  # noqa: F401
+
+# It runs the members that the file "left" names, and then fails unless the file "mended" exists.
+ENSEMBLE = """
+import contextlib, os, pathlib, sys, blockwork as bw
+
+def run():
+    job = bw.Job(blocks=2)
+    CLOSED and job.self_contained()
+    job.load(lambda: int(pathlib.Path("namelist").read_text()), rereadable="namelist" if CLOSED else True)
+    read = job.merge(int, max)
+    return job.run(processes=1).get(read)
+
+def enter_each():
+    for member in pathlib.Path("left").read_text():
+        with contextlib.chdir(member):
+            yield
+
+answers = [run() for _ in enter_each()]
+print(*answers) if os.path.exists("mended") else sys.exit(1)
+"""
+
+
+def make_ensemble(folder, left, is_closed=False):
+    (folder / "script.py").write_text(ENSEMBLE.replace("CLOSED", str(is_closed)))
+    (folder / "left").write_text(left)
+    for member in "123":
+        (folder / member).mkdir()
+        (folder / member / "namelist").write_text(member)
+        os.utime(folder / member / "namelist", (1, 1))
+
+
+def mend(folder, left):
+    (folder / "left").write_text(left)
+    (folder / "mended").touch()
+
+
+def ended(nodes, status):
+    assert [node.wait() for node in nodes] == [status] * 2, [node.stderr for node in nodes]
+    return "".join(node.stderr if status else node.stdout for node in nodes)
+
+
+def test_each_job_gets_its_own_result(jobs):
+    make_ensemble(jobs.folder, "12")
+    ended(start_nodes(jobs), 1)
+    mend(jobs.folder, "23")
+    (jobs.folder / "2/namelist").unlink()  # so that it cannot be computed again
+    assert ended(resume_nodes(jobs, "--unchanged"), 0) == "2 3\n"
+
+
+def test_a_job_in_the_place_of_another_is_refused(jobs):
+    make_ensemble(jobs.folder, "1")
+    ended(start_nodes(jobs), 1)
+    mend(jobs.folder, "2")
+    assert "--any-order" not in ended(resume_nodes(jobs), 2)
+    assert "--unchanged --any-order" in ended(resume_nodes(jobs, "--unchanged"), 2)
+    assert ended(resume_nodes(jobs, "--from-start"), 0) == "2\n"
+
+
+def test_a_commit_from_another_turn_of_a_loop_is_used_only_on_the_word(jobs):
+    write(jobs, "bw.Job.self_contained = lambda job: None\nfor turn in [os.path.exists('hold')]:\n"
+                "    print(held('hold'))")
+    nodes = start_nodes(jobs)
+    nodes[0].wait_for_commit(3)
+    stop_nodes(jobs, nodes)
+    assert "--unchanged --any-order" in ended(resume_nodes(jobs, "--unchanged"), 2)
+    assert ended(resume_nodes(jobs, "--unchanged", "--any-order"), 0) == "was held\n"
+
+
+@pytest.mark.parametrize("is_closed", [False, True])
+def test_so_it_is_under_slurm(slurm, is_closed):  # noqa: F811
+    def run(command):
+        return slurm.run("salloc -N2 sh -c", Path(f"blockwork {command} 2>&1; echo status $?"), check=False)
+
+    make_ensemble(slurm.dir, "1", is_closed)
+    assert "status 1" in run(f"slurm --dir job -- {sys.executable} script.py")
+    mend(slurm.dir, "2")
+    refusal = run("resume job" if is_closed else "resume job --unchanged")
+    assert "status 2" in refusal and "the script may have skipped it" in refusal, refusal
+    assert {"2", "status 0"} <= set(run("resume job --from-start").splitlines())
