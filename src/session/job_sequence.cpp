@@ -12,6 +12,7 @@
 #include "launcher/gate.hpp"
 #include "objects/client.hpp"
 #include "runtime/fingerprint.hpp"
+#include "session/call_sites.hpp"
 #include "session/finished_outputs.hpp"
 #include "storage/permissions.hpp"
 
@@ -95,7 +96,10 @@ void JobSequence::come_to(Hash identity, const detail::Plan& plan) {
   if (job_ == 0) refuse_a_second_program();
   if (job_ == 0 && node_.first.ticket) use_ticket(node_.first);  // although this job may be closed
   if (job_ == 0 && dir_.has_continued(1)) check_run_of(1);       // the program may skip that job
-  find_job(identity, static_cast<int>(plan.serial) + jobs_not_made_, plan.stands_in);
+  const int serial = static_cast<int>(plan.serial);
+  jobs_not_made_ += jobs_skipped_before(node_, job_, identity, serial + jobs_not_made_, plan);
+  find_job(identity, serial + jobs_not_made_, plan.stands_in);
+  check_call_site(node_, job_, identity, plan);
   come_to_job(job_ <= node_.first.finished_jobs);
   if (!plan.is_closed) plan_to_check_ = &plan;
 }
