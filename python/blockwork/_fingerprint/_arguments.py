@@ -14,7 +14,6 @@ import numpy as np
 
 from .._launching._pool import travels
 from .._launching._recipes import in_history
-from .._reading import _arrays_ahead
 from .._reading._datasets import Dataset, Variable
 from ._digest import Lookup, cells_of, labels_of, without_remarks
 from .._errors import BadInput
@@ -106,7 +105,6 @@ def library_call(function: Function) -> Function:
         paths = list(rereadable or ()) if isinstance(rereadable, (list, tuple, type(None))) else [rereadable]
         if not all(isinstance(path, (str, os.PathLike)) for path in paths):
             raise BadInput(f"`rereadable` takes the path of a file or a folder, or a list of them, not {rereadable!r}")
-        _arrays_ahead.refuse([arguments, keywords])
         jobs: list[Any] = []
         present = [PresentCall(functools.partial(_describe_call, function, arguments, keywords), paths,
                                bool(self_contained), jobs)]

@@ -262,7 +262,8 @@ class Job(StatisticsSteps, OutputSteps, AlgorithmSteps, SlidingSteps):
         arrays_of = _ghosts.ghost_arrays(finders, self.grid)
         is_as_loaded = not fields and [name for name, _ in self._calls if name not in _KEEP_THE_STATE] == ["load"]
         loaded = self._loaded * is_as_loaded
-        adjacency = self._adjacency(next(iter(loaded), None) if like is None else like)
+        adjacency = self._adjacency(next(iter(loaded), None) if like is None
+                                    else _fold_swap.checked_like(self.grid, like))
         across = _fold_swap.needed(self.grid, adjacency, fields, fold, loaded)
         self._plan.swap_ghosts(arrays_of, neighbors_named(neighbors))
         if across:
