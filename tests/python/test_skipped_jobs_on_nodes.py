@@ -1,10 +1,8 @@
 """On separate machines too, a resume that skips one of several jobs with one fingerprint confuses none."""
 
-import os
 import sys
 from pathlib import Path
 
-import pytest
 from scripts import resume_nodes, start_nodes, stop_nodes, write
 from test_slurm import slurm  # noqa: F401
 
@@ -14,8 +12,7 @@ import contextlib, os, pathlib, sys, blockwork as bw
 
 def run():
     job = bw.Job(blocks=2)
-    CLOSED and job.self_contained()
-    job.load(lambda: int(pathlib.Path("namelist").read_text()), rereadable="namelist" if CLOSED else True)
+    job.load(lambda: int(pathlib.Path("namelist").read_text()), rereadable=True)
     read = job.merge(int, max)
     return job.run(processes=1).get(read)
 
@@ -29,13 +26,12 @@ print(*answers) if os.path.exists("mended") else sys.exit(1)
 """
 
 
-def make_ensemble(folder, left, is_closed=False):
-    (folder / "script.py").write_text(ENSEMBLE.replace("CLOSED", str(is_closed)))
+def make_ensemble(folder, left):
+    (folder / "script.py").write_text(ENSEMBLE)
     (folder / "left").write_text(left)
     for member in "123":
         (folder / member).mkdir()
         (folder / member / "namelist").write_text(member)
-        os.utime(folder / member / "namelist", (1, 1))
 
 
 def mend(folder, left):
@@ -75,14 +71,13 @@ def test_a_commit_from_another_turn_of_a_loop_is_used_only_on_the_word(jobs):
     assert ended(resume_nodes(jobs, "--unchanged", "--any-order"), 0) == "was held\n"
 
 
-@pytest.mark.parametrize("is_closed", [False, True])
-def test_so_it_is_under_slurm(slurm, is_closed):  # noqa: F811
+def test_so_it_is_under_slurm(slurm):  # noqa: F811
     def run(command):
         return slurm.run("salloc -N2 sh -c", Path(f"blockwork {command} 2>&1; echo status $?"), check=False)
 
-    make_ensemble(slurm.dir, "1", is_closed)
+    make_ensemble(slurm.dir, "1")
     assert "status 1" in run(f"slurm --dir job -- {sys.executable} script.py")
     mend(slurm.dir, "2")
-    refusal = run("resume job" if is_closed else "resume job --unchanged")
+    refusal = run("resume job --unchanged")
     assert "status 2" in refusal and "the script may have skipped it" in refusal, refusal
     assert {"2", "status 0"} <= set(run("resume job --from-start").splitlines())

@@ -38,10 +38,6 @@ def entered_folder() -> str:
     return str(folder.relative_to(start_directory) if folder.is_relative_to(start_directory) else folder)
 
 
-def is_in_present_directory(path: str) -> bool:
-    return Path(here := _present_directory(), path).is_relative_to(here) and "://" not in path
-
-
 @functools.cache
 def _environment_at_start() -> frozenset[str]:
     return frozenset(map(os.fsdecode, Path("/proc/self/environ").read_bytes().split(b"\0")))

@@ -498,7 +498,7 @@ class Job(StatisticsSteps, OutputSteps, AlgorithmSteps, SlidingSteps):
         loose_values = self._loose_digest(inputs, named, digest, rereadable.paths())
         is_closed, orders = self._is_closed(inputs, digest), self._orders(digest)
         if of_own_code := any(map(is_analysts_code, digest.code)) and _circumstances.hash_of_extensions():
-            orders |= self._declare_call_site(run_options, digest, rereadable.paths())
+            orders |= self._declare_call_site(run_options, digest)
         self._generators.find(reachable, self.grid.block_count)  # which draws from them
         if not loose_values and not self._is_rereadable and any(stamps):
             loose_values = (values,)  # without the files' versions, so that the engine can tell a restored one
@@ -524,17 +524,15 @@ class Job(StatisticsSteps, OutputSteps, AlgorithmSteps, SlidingSteps):
             orders.refuse_addresses()
         return orders.digests(digest_of) | ({} if _node.options() else _circumstances.variables_set(digest.words()))
 
-    def _declare_call_site(self, run_options: Any, digest: Digest, inputs: list[str]) -> dict[str, str]:
+    def _declare_call_site(self, run_options: Any, digest: Digest) -> dict[str, str]:
         """It may differ without harm, so it is no part of the fingerprint. Returns what is to be compared as the orders
         are. Separate machines must agree on those, so there the engine compares the call site itself."""
         node, folder, is_open = _node.options(), _circumstances.entered_folder(), not self._is_self_contained
         if _identity.start_of_client is not None or not (is_open or node["is_slurms"] if node else run_options.command):
             return {}
         lines, turns = call_site(self._left_out, with_arguments=is_open)
-        if node and not is_open:
-            # A requeue goes on in a new folder, unless that has the input: files count only by name, size and time.
-            has_input = any(map(_circumstances.is_in_present_directory, inputs))
-            self._plan.call_site(ascii(folder and (lines, turns, has_input and folder)))
+        if node and not is_open:  # Nobody attends a requeue, in which the folder may have a new name.
+            self._plan.call_site(ascii(folder and (lines, turns)))
             return {}
         turns |= {"the folder that the script has entered": ascii(folder)} if folder else {}
         turns |= _circumstances.variables_set(digest.words()) if node else {}
