@@ -7,6 +7,7 @@
 #include <nanobind/stl/vector.h>
 
 #include <blockwork/detail/file_stamps.hpp>
+#include <blockwork/detail/long_record.hpp>
 #include <blockwork/io/calendar.hpp>
 #include <blockwork/io/dataset.hpp>
 #include <blockwork/io/grid_like.hpp>
@@ -115,6 +116,7 @@ void bind_variable(nb::module_& module) {
 
 void bind_dataset(nb::module_& module) {
   module.def("expand_urls", &bw::expand_urls, nb::call_guard<Interruptible>());
+  module.def("expand_arguments", &bw::detail::expand_arguments, nb::call_guard<Interruptible>());
   module.def("set_bucket_alias", &bw::set_bucket_alias);
   nb::class_<bw::DataFile>(module, "DataFile")
       .def("attributes", [](const bw::DataFile& self) { return to_python(self.attributes()); })

@@ -254,9 +254,7 @@ def expanded_paths(paths: Paths) -> list[str]:
     """A lone string may be a pattern, and so may any URL."""
     paths = os.path.expanduser(paths) if isinstance(paths, str) else paths
     if isinstance(paths, str) and glob.has_magic(paths) and not _identity.is_url(paths) and not os.path.exists(paths):
-        if not (found := sorted(glob.glob(paths))):
-            raise BadInput(f"no file matches {paths}")
-        paths = found
+        paths = _engine.expand_arguments([os.path.join(".", paths)])  # so that a leading @ names no list
     listed = [paths] if isinstance(paths, (str, os.PathLike)) else paths
     expanded: list[str] = _engine.expand_urls(list(map(_identity.absolute, listed)))
     _ahead.refuse(expanded)
