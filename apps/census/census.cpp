@@ -244,14 +244,14 @@ struct Request {
 };
 
 Outputs declare_outputs(const OutputPaths& paths, const CensusConfig& config,
-                        const std::optional<Python>& python, std::int64_t first_snapshot) {
+                        const std::optional<Python>& python, const Appender& appender) {
   Source& source = config.source;
-  Outputs outputs{.labels = paths.labels};
+  Outputs outputs{.labels = paths.labels, .has_dates_as_text = appender.has_dates_as_text()};
   if (paths.catalog.empty()) {
     outputs.catalog = declare_catalog(source.axes(), source.measured);
   } else {
-    outputs.catalog =
-        declare_catalog(paths.catalog, source.axes(), source.measured, first_snapshot);
+    outputs.catalog = declare_catalog(paths.catalog, source.axes(), source.measured,
+                                      appender.first_snapshot(), outputs.has_dates_as_text);
   }
   if (paths.links) outputs.links = declare_links(*paths.links);
   if (paths.map && python) {
@@ -282,7 +282,7 @@ class PlannedCensus : public Census {
     const Layout& layout = config_.layout;
     if (layout.stages.single) input_.source->offer_margin(layout.stages.ghost_width);
     for (const OutputPaths& one : paths_) {
-      outputs_.push_back(declare_outputs(one, config_, python_, appender_.first_snapshot()));
+      outputs_.push_back(declare_outputs(one, config_, python_, appender_));
       if (request_.synthetic || one.catalog.empty()) continue;
       appender_.prepare(outputs_.back(), outputs_.size() - 1, input_);
     }

@@ -18,7 +18,8 @@ struct Outputs {
   std::optional<std::string> labels{};  // the path
   std::optional<bw::TableOutput<bw::LabelLink>> links{};
   std::optional<bw::detail::TailFile> map{};
-  Sequel sequel{};  // these two are set by an Appender
+  bool has_dates_as_text = false;  // although those that this job reads may all be Gregorian
+  Sequel sequel{};                 // these two are set by an Appender
   bw::detail::Succession succession_of_labels{};
 };
 

@@ -190,3 +190,26 @@ def test_without_extended_attributes_only_the_seal_is_left_beside_a_catalog(jobs
         record.run(0, end, faults="")
         assert "changed" not in jobs.latest.stderr
     assert len([name for name in os.listdir(jobs.folder) if name.startswith((".seal-", "displaced-"))]) == 1
+
+
+@pytest.mark.parametrize("table", ["parquet", "csv"])
+def test_a_record_that_begins_before_1582_keeps_its_dates_as_text(tmp_path, table):
+    ocean = xr.load_dataset(swirls((5, 1, 16, 24)).write(tmp_path / "ocean.nc"), decode_times=False)
+    ocean["time"] = "time", 30 * np.arange(5), {"units": "days since 1582-08-15", "calendar": "standard"}
+    for end in 4, 5:
+        ocean.where(abs(ocean) < 2).isel(time=slice(end)).drop_encoding().to_netcdf(tmp_path / f"{end}.nc")
+        found = bw.census(tmp_path / f"{end}.nc", output=tmp_path / f"out.{table}", append=True, processes=1)
+    assert list(found.date) == list(bw.census(tmp_path / "5.nc", processes=1).date)
+    assert found.date[0] == "1582-08-15T00:00:00"
+
+
+def test_an_append_begins_no_record_that_could_not_be_extended(tmp_path, s3):
+    ocean = xr.load_dataset(swirls((2, 1, 16, 24)).write(tmp_path / "ocean.nc"))
+    names = [f"mass_concentration_of_tracer_{number}" for number in range(45)]
+    ocean = ocean.assign({name: (ocean.u.dims, np.ones(ocean.u.shape)) for name in names})
+    with pytest.raises(bw.BadInput, match="keep this record as .parquet"):
+        bw.census(ocean, output="s3://bucket/e.csv", measure=names, append=True, processes=1)
+    for end in 1, 2:
+        found = bw.census(ocean.isel(time=slice(end)), output="s3://bucket/e.parquet", measure=names, append=True,
+                          processes=1)
+    assert set(found.snapshot) == {0, 1}

@@ -50,6 +50,18 @@ def test_and_in_a_bucket(jobs, s3, table, field):
     assert printed(jobs, ["resume", "job"]) == "1 2 2 4 5\n"
 
 
+@pytest.mark.long
+def test_and_although_each_append_draws_the_map_anew(jobs):
+    short_record(jobs)
+    failed = fail_here("""
+        for end in 2, 4:
+            print(len(bw.census([f"day{day:02}.nc" for day in range(end)], output="e.csv", map="map.png", append=True)))
+        fail_once()
+    """, "--dir", "job")
+    last = Path("map.png").read_bytes()
+    assert printed(jobs, ["resume", "job"]) == failed.stdout and Path("map.png").read_bytes() == last
+
+
 def test_it_can_be_started_again_too(jobs):
     record = short_record(jobs)
     fail_here(script_for(record), "--dir", "job")

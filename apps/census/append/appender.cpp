@@ -45,6 +45,16 @@ void check_same_columns(const bw::TableReader& earlier, const bw::Output& output
                    "it has other columns; run on the whole record without --append");
 }
 
+// Otherwise the output would be published without it, and could never be extended.
+void check_note_fits(const std::string& path, const std::string& note) {
+  constexpr std::size_t max_bytes_in_metadata = 1500;
+  if (!path.starts_with("s3://") || !path.ends_with(".csv") || note.size() <= max_bytes_in_metadata)
+    return;
+  refuse_to_append(path,
+                   "a CSV in a bucket has no room to record so many settings, as of --measure; "
+                   "keep this record as .parquet");
+}
+
 // It stays the same if they are moved together. Between a folder and a bucket it is only the name.
 std::string way_to_catalog(const std::string& from, const std::string& catalog) {
   namespace fs = std::filesystem;
@@ -256,6 +266,12 @@ void Appender::check_nothing_is_dropped(const Axes& axes, std::int64_t start) co
   }
 }
 
+bool Appender::has_dates_as_text() const {
+  if (base_.snapshots == 0) return false;
+  const auto first = bw::format_date(behind_.first_time, behind_.time_units, behind_.calendar);
+  return first && !bw::timestamp_of(*first, behind_.calendar);
+}
+
 std::string Appender::announcement() const {
   if (base_.snapshots == 0) return "there is nothing to append to, so a new catalog is begun";
   return fmt::format("appending {} to the catalog's {} snapshots", end_.snapshots - base_.snapshots,
@@ -346,11 +362,13 @@ void Appender::prepare(Outputs& outputs, std::size_t cutoff, const Input& input)
     if (is_in_script_) {
       made.is_sequel = [this, note, path](const std::string& edition, const std::string& later) {
         if (!is_sequel(note, edition, later)) return false;
+        has_sequel_ = true;
         if (Note::parse(later, path).now.snapshots > note.now.snapshots) are_outputs_ahead_ = true;
         return true;
       };
     }
     if (appends_) {
+      check_note_fits(path, made.note);
       made.replaced_stamp = earlier_.at(path).stamp;
       Note lasting = note;
       // A resume may be given copies of the files.
@@ -364,6 +382,12 @@ void Appender::prepare(Outputs& outputs, std::size_t cutoff, const Input& input)
   if (outputs.links && paths.links)
     set_succession(*outputs.links->output(), succession(*paths.links, kept_links));
   if (paths.labels) outputs.succession_of_labels = succession(*paths.labels, first_snapshot());
+  // A later append draws the map anew. It has no note, but is looked at after the catalog.
+  if (outputs.map && is_in_script_) {
+    bw::detail::set_succession(
+        *outputs.map->output(),
+        {.note = "", .is_sequel = [this](const auto&, const auto&) { return has_sequel_.load(); }});
+  }
 }
 
 }  // namespace census

@@ -28,6 +28,7 @@ class Appender {
   // `identity` stands for whatever input is not in the source's files.
   void accept_input(const Source& source, const std::string& identity);
   std::int64_t first_snapshot() const { return base_.snapshots - overlap_; }
+  bool has_dates_as_text() const;  // since the record begins with one that is not Gregorian
   std::string announcement() const;
   void prepare(Outputs& outputs, std::size_t cutoff, const Input& input) const;
   bool are_outputs_ahead() const { return are_outputs_ahead_; }  // see Census
@@ -71,6 +72,7 @@ class Appender {
   std::string dates_;               // their digest, if they are uneven and all known
   std::string input_;               // its digest, once that is known
   bool has_telling_dates_ = false;  // the files have times, and those are not ignored
+  mutable std::atomic<bool> has_sequel_ = false;
   mutable std::atomic<bool> are_outputs_ahead_ = false;
   bool has_skipped_ = false;  // some snapshots of the files
 };

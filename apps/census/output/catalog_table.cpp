@@ -29,11 +29,11 @@ bool add_timestamps(auto& table, const Axes& axes) {
 }
 
 // CSV and Parquet have dates, if they are known. The others have times as the input gives them.
-void add_time(auto& table, const std::string& path, const Axes& axes) {
+void add_time(auto& table, const std::string& path, const Axes& axes, bool has_dates_as_text) {
   const bool is_parquet = path.ends_with(".parquet");
   const bool has_dates = is_parquet || path.ends_with(".csv");
   if (has_dates && !axes.dates.empty()) {
-    if (is_parquet && add_timestamps(table, axes)) return;
+    if (is_parquet && !has_dates_as_text && add_timestamps(table, axes)) return;
     bw::ColumnOptions options{as_text({{"calendar", axes.calendar}})};
     for (const std::string& date : axes.dates) options.labels.emplace(options.labels.size(), date);
     table.column("date", &Row::snapshot, options);
@@ -44,7 +44,8 @@ void add_time(auto& table, const std::string& path, const Axes& axes) {
 }
 
 void add_columns(auto& table, const std::string& path, const Axes& axes,
-                 std::span<const MeasuredField> measured, std::int64_t first_snapshot) {
+                 std::span<const MeasuredField> measured, std::int64_t first_snapshot,
+                 bool has_dates_as_text) {
   const auto coordinate = [](const Attributes& attributes) {
     return bw::ColumnOptions{.attributes = as_text(attributes), .nine_digits = true};
   };
@@ -85,7 +86,7 @@ void add_columns(auto& table, const std::string& path, const Axes& axes,
   table.column("min_w", real(&Eddy::min_w), measure("least Okubo-Weiss parameter", "s-2"));
   table.column("mean_vorticity", real(&Eddy::mean_vorticity),
                measure("weighted mean of the relative vorticity", "s-1"));
-  add_time(table, path, axes);
+  add_time(table, path, axes, has_dates_as_text);
   for (std::size_t field = 0; field < measured.size(); ++field) {
     const std::string& name = measured[field].name;
     const auto add = [&](const char* suffix, const char* meaning, double Summary::*member) {
@@ -103,19 +104,19 @@ void add_columns(auto& table, const std::string& path, const Axes& axes,
 
 bw::TableOutput<Row> declare_catalog(const std::string& path, const Axes& axes,
                                      std::span<const MeasuredField> measured,
-                                     std::int64_t first_snapshot) {
+                                     std::int64_t first_snapshot, bool has_dates_as_text) {
   bw::TableOutput<Row> table(path, "eddy",
                              as_text({{"Conventions", "CF-1.9"},
                                       {"featureType", "point"},
                                       {"title", "Eddy cores by the Okubo-Weiss criterion"},
                                       {"source", "blockwork census"}}));
-  add_columns(table, table.output()->path(), axes, measured, first_snapshot);
+  add_columns(table, table.output()->path(), axes, measured, first_snapshot, has_dates_as_text);
   return table;
 }
 
 CatalogInMemory declare_catalog(const Axes& axes, std::span<const MeasuredField> measured) {
   CatalogInMemory table;
-  add_columns(table, ".csv", axes, measured, 0);
+  add_columns(table, ".csv", axes, measured, 0, /*has_dates_as_text=*/false);
   return table;
 }
 

@@ -11,7 +11,8 @@ namespace census {
 // point data. Throws bw::BadInput.
 bw::TableOutput<Row> declare_catalog(const std::string& path, const Axes& axes,
                                      std::span<const MeasuredField> measured = {},
-                                     std::int64_t first_snapshot = 0);
+                                     std::int64_t first_snapshot = 0,
+                                     bool has_dates_as_text = false);
 // With the columns of a CSV.
 CatalogInMemory declare_catalog(const Axes& axes, std::span<const MeasuredField> measured);
 

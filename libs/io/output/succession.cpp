@@ -13,6 +13,7 @@ namespace {
 
 std::string note_of(const Destination& destination, const Occupant& occupant) {
   if (destination.format() == Format::csv) return occupant.note ? occupant.note() : "";
+  if (destination.format() == Format::other) return "";
   const Attributes all = destination.format() == Format::parquet
                              ? TableReader(destination.path()).attributes()
                              : Dataset({destination.path()}).files().front().attributes();
