@@ -29,6 +29,7 @@ struct PreparedJob {
   bool was_resumed_after_end =
       false;                          // That says that the launchers which had its result are gone.
   std::optional<Epoch> resumed_in{};  // that of the record which a resume has found
+  std::optional<std::vector<std::string>> first_findings{};  // see first_findings.hpp
 
   void tell_dir() const {
     if (std::exchange(is_dir_untold, false)) say("the job's directory is " + dir.path().string());
