@@ -13,6 +13,9 @@ and to the commands between two appends of a batch script that Slurm has requeue
 It can give the reader the right answer only by cutting the record back, which promise 138 forbids. So it must pass both, or refuse both. We built the refusal, with an option by which the analyst vouches for the script.
 It was sound, but no loop of appends could then be resumed or requeued by default, against promise 55, and we took it out. [The journal](../records-that-are-ahead.md) has the other ways.
 
-**Test.** `test_records_that_are_ahead.py::test_nor_does_the_scripts_own_code`, which is expected to fail.
+**Before the first append.** Nothing is known yet of the record there. A call that reads it is compared with the saved jobs, and mostly refused. But if the script repeats that call after its append, it matches the later job, just as in a script that skips
+what it has done, and gets the later number.
+
+**Test.** `test_records_that_are_ahead.py::test_nor_does_the_scripts_own_code` and `test_nor_a_call_before_the_first_append`, which are expected to fail.
 
 **To avoid it.** Use what the append returns, which ends with its own part.

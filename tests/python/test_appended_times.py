@@ -4,6 +4,7 @@ import netCDF4
 import numpy as np
 import pytest
 import xarray as xr
+from oceans import swirls
 from test_census_append import FORMATS, Record
 
 import blockwork as bw
@@ -75,3 +76,13 @@ def test_a_record_goes_on_from_its_last_snapshot_after_a_gap(jobs, ends):
     for had, end in zip((6, *ends), ends):
         record.run(had - 1, end)
     record.assert_reaches(10)
+
+
+def test_labels_line_up_with_dates_from_an_early_epoch(tmp_path):
+    with netCDF4.Dataset(swirls((2, 1, 16, 24)).write(tmp_path / "ocean.nc"), "a") as file:
+        file["time"].setncatts(dict(units="days since 1-1-1 00:00:0.0", calendar="standard"))
+        file["time"][:] = [737426, 737427]
+    eddies = bw.census(tmp_path / "ocean.nc", labels=tmp_path / "labels.nc", processes=1)
+    like = xr.load_dataset(tmp_path / "ocean.nc").u[1:]
+    assert like.time.dtype.kind == "M"
+    assert (bw.open_labels(tmp_path / "labels.nc", like) >= 0).sum() == eddies.query("snapshot == 1").cells.sum() > 0

@@ -143,11 +143,11 @@ def test_an_array_whose_points_nothing_places_does_not_get_the_fold_of_another(n
     for like in None, bare:
         with pytest.raises(bw.BadInput, match="nothing tells where the points"):
             job.swap_ghosts("v", fold="vector", like=like)
-    with pytest.raises(bw.BadInput, match="nothing tells where the points"):
-        job.label(bare, above=0)
     for like in "v", v.values, v.to_dataset(), v.expand_dims(time=3):
         with pytest.raises(bw.BadInput, match="`like` must be a variable"):
             job.swap_ghosts("v", fold="vector", like=like)
+    with pytest.raises(bw.BadInput, match="nothing tells where the points"):
+        job.label(bare, above=0)
     for like in t, t.reset_coords(drop=True):
         job.swap_ghosts("t", fold="scalar", like=like)
 

@@ -4,11 +4,14 @@ import sys
 from pathlib import Path
 
 import pytest
+import xarray as xr
 from harness import blockwork, wait_until
 from scripts import printed, resume_nodes, start_nodes
 from test_resuming_appends import short_record
 from test_resuming_series import HEAD, fail_here, in_the_folder_of_the_jobs, resumed_on_nodes  # noqa: F401
 from test_slurm import slurm, wrap  # noqa: F401
+
+import blockwork as bw
 
 REFUSAL = "has been extended since"
 SUM = "xr.load_dataarray('out.nc').sum()"
@@ -67,6 +70,14 @@ def test_nor_in_the_outputs_of_a_census(jobs, request, path):
 def test_nor_does_the_scripts_own_code(jobs, write, read):
     short_record(jobs)
     failed = fail_here(loop(write, read), "--dir", "job")
+    resumed = blockwork("resume job")
+    assert resumed.returncode != 0 or resumed.stdout == failed.stdout
+
+
+@pytest.mark.known_issue("a-resumed-script-reads-ahead-in-a-record-of-compute")
+def test_nor_a_call_before_the_first_append(jobs):
+    bw.compute(xr.DataArray([1.], {"time": [0]}, name="sst"), "out.nc", append_dim="time", processes=1).close()
+    failed = fail_here(f"print(int({CALL}))\nappend(1)\nprint(int({CALL}))\nfail_once()", "--dir", "job")
     resumed = blockwork("resume job")
     assert resumed.returncode != 0 or resumed.stdout == failed.stdout
 

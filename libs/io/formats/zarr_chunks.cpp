@@ -19,16 +19,6 @@ namespace {
 
 constexpr std::int64_t entry_bytes = 16;  // an offset and a size
 
-// A link that leads nowhere, as into an archive that is not mounted, stands for written chunks.
-void refuse_dangling_links(const std::string& directory, std::string key) {
-  struct stat about {};
-  while (lstat((directory + "/" + key).c_str(), &about) != 0) {
-    if (key.find('/') == std::string::npos) return;
-    key.erase(key.rfind('/'));
-  }
-  if (S_ISLNK(about.st_mode)) InputFile::open(directory + "/" + key);
-}
-
 // Null if there is no such file. Without a listing, that is believed only if the array's metadata
 // can be seen between two looks.
 std::shared_ptr<const InputFile> find_file(const Storage& storage, const std::string& key,
@@ -99,6 +89,15 @@ ChunkLocation locate_in_shard(const Storage& storage, const Coords& position, st
 }
 
 }  // namespace
+
+void refuse_dangling_links(const std::string& directory, std::string key) {
+  struct stat about {};
+  while (lstat((directory + "/" + key).c_str(), &about) != 0) {
+    if (key.find('/') == std::string::npos) return;
+    key.erase(key.rfind('/'));
+  }
+  if (S_ISLNK(about.st_mode)) InputFile::open(directory + "/" + key);
+}
 
 std::string zarr_key(const ZarrChunks& chunks, const Coords& position) {
   if (chunks.is_scalar) return chunks.prefix.empty() ? "0" : "c";

@@ -5,6 +5,10 @@
 
 namespace bw::io {
 
+// For a file that was not found. A link on its way that leads nowhere, as into an archive that is
+// not mounted, stands for something that was written. Throws BadInput.
+void refuse_dangling_links(const std::string& directory, std::string key);
+
 // The name, beneath its array's directory, of the file at this position in the grid of files.
 std::string zarr_key(const ZarrChunks& chunks, const Coords& position);
 

@@ -8,6 +8,7 @@
 
 #include "base/threads.hpp"
 #include "io/formats/formats.hpp"
+#include "io/formats/zarr_chunks.hpp"
 #include "io/formats/zarr_metadata.hpp"
 #include "io/remote/patterns.hpp"
 #include "io/rereadable.hpp"
@@ -131,6 +132,7 @@ class StoreReader {
 
   Document load(const std::string& key) const try {
     const std::shared_ptr<const InputFile> file = InputFile::open_if_present(path_of(key));
+    if (!file && !objects::is_url(root_)) refuse_dangling_links(root_, key);
     return file ? Document{file->stamp(), file->read(0, file->size())} : Document();
   } catch (const BadInput&) {
     return {.error = std::current_exception()};

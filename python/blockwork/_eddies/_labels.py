@@ -130,7 +130,7 @@ def _places(file: Any, own: str, like: Any, dim: Hashable) -> np.ndarray:
     ours = file.variables.get(_COORDINATES[own])
     theirs = None if name is None else like[name].values
     if own == "time" and ours is not None and theirs is not None and theirs.dtype.kind in "MmO":
-        coder = xarray.coders.CFDatetimeCoder(use_cftime=theirs.dtype.kind == "O")
+        coder = xarray.coders.CFDatetimeCoder(use_cftime=theirs.dtype.kind == "O" or None)
         ours = xarray.decode_cf(file[["time"]], decode_times=coder, decode_timedelta=True)["time"].variable
     is_comparable = ours is not None and theirs is not None and ours.ndim == 1 and (
         own != "depth" or "input_depth" in file.attrs or file.sizes[own] > 1)
