@@ -101,6 +101,14 @@ std::vector<Status::Quarantine> quarantines_of(const Record& record) {
   return quarantines;
 }
 
+// A copy of a store, such as a backup, still names the live ledger. If it remembered what that has
+// come to hold, it would refuse the backup of the ledger that was made along with it.
+bool is_copy_of_store(const JobDir& dir, const JobFile& job) {
+  if (!job.node || job.node->name.empty() || job.node->is_slurms) return false;
+  std::error_code absent;
+  return !fs::equivalent(job.node->dir, through_held(dir.path()).path(), absent);
+}
+
 void remember_shown(const JobDir& dir, const Record& record, bool is_running) {
   if (!dir.is_own()) return;
   // A ledger that has gone back must not wipe out the proof of that.
@@ -244,7 +252,8 @@ Status look_up_status(const JobDir& dir) {
     running = is_changing.value_or(true);
   }
 
-  if (answers && ledger->latest().record) remember_shown(dir, *ledger->latest().record, running);
+  if (answers && ledger->latest().record && !is_copy_of_store(dir, job))
+    remember_shown(dir, *ledger->latest().record, running);
   Status status = as_shown(status_of(answers ? ledger->latest() : last_known(dir)), job);
   status.running = running;
   status.ledger_answers = answers && !is_too_slow;
