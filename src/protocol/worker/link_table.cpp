@@ -1,8 +1,9 @@
 #include "protocol/worker/link_table.hpp"
 
-#include <algorithm>
+#include <fmt/format.h>
 
-#include "base/require.hpp"
+#include <algorithm>
+#include <blockwork/errors.hpp>
 
 namespace bw {
 
@@ -10,11 +11,17 @@ LinkTable::LinkTable(const Links& links, const BlockTable& blocks) {
   for (const LocalBlock& block : blocks.all()) {
     for (const BlockId partner : links.partners(block.id)) {
       Link& link = links_.emplace_back(Link{partner});
-      const LocalBlock* local = blocks.find(partner);
-      if (local == nullptr) continue;
       const std::span<const BlockId> theirs = links.partners(partner);
       const auto own = std::ranges::lower_bound(theirs, block.id);
-      BW_REQUIRE(own != theirs.end() && *own == block.id);
+      if (own == theirs.end() || *own != block.id) {
+        throw BadInput(fmt::format(
+            "a rule of Links::by_rule links block {0} with block {1}, but not {1} with {0}: give "
+            "it "
+            "a `sources_of` that names exactly the blocks which have each block as a target",
+            block.id.value, partner.value));
+      }
+      const LocalBlock* local = blocks.find(partner);
+      if (local == nullptr) continue;
       link.index = blocks.index_of(*local);
       link.place = own - theirs.begin();
     }
