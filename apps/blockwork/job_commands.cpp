@@ -45,7 +45,7 @@ bw::JobDir dir_to_resume(const std::string& path) {
 // A resume begins with the program's first job, so it would come to a running one's lock too late.
 void refuse_if_running(const bw::JobDir& program_dir) {
   for (const bw::fs::path& dir : bw::jobs_in(program_dir)) {
-    if (dir == program_dir.path() || !bw::JobDir(dir).in_use()) continue;
+    if (dir == program_dir.path() || !bw::JobDir(dir).in_use_on_any_host()) continue;
     throw bw::BadInput(fmt::format("a job is still running in {}; see: {}", dir.string(),
                                    bw::command_on("status", dir)));
   }
@@ -219,10 +219,14 @@ int restart(const Words& words) {
   bool has_older_copy = false;
   bw::LedgerClient(job.ledger).amend([&](bw::Record& record) {
     if (!dropped) has_older_copy = record.lasting && !record.is_commit_lasting();
-    if (record.outcome || !record.commit || record.start_over) return false;
-    if (!dropped) dropped = record.commit->generation;
+    if (record.outcome || !record.has_saved_work() || record.start_over) return false;
+    // Without a commit, a job that was paused for missing blocks has gone back by itself since.
+    if (!record.commit && !status.awaits_word) return false;
+    const bw::Generation saved =
+        (record.commit ? record.commit : record.set_aside.commits.back())->generation;
+    if (!dropped) dropped = saved;
     record.start_over = bw::StartOver::on_machines_left;
-    return dropped == record.commit->generation;
+    return dropped == saved;
   });
   // Machines of another launch may not go on from that copy.
   bw::say(has_older_copy && !status.awaits_word

@@ -273,6 +273,10 @@ bool JobDir::in_use() const {
   return storage::Lease::is_held_here(path_ / "lock");
 }
 
+bool JobDir::in_use_on_any_host() const {
+  return in_use() || storage::Lease::is_held_elsewhere(path_ / "lock");
+}
+
 bool JobDir::holds_job() const {
   std::error_code ignored;
   return fs::exists(through_held(path_ / "job.json"), ignored);

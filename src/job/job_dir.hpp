@@ -193,6 +193,8 @@ class JobDir {
   void hold_to_view() const;
   bool is_own() const { return held_.is_own(); }
   bool in_use() const;
+  // Also sees a job on another host where locks do not reach that far. It may then take seconds.
+  bool in_use_on_any_host() const;
 
   bool holds_job() const;
   void check_unused() const;         // throws BadInput unless a new job can start here

@@ -45,7 +45,7 @@ bool is_job_of(const JobDir& program, const JobDir& dir) try {
       comparable(file.command) != comparable(first.command))
     return false;
   const fs::path owner = program_dir_of(dir, file);
-  return (owner == program.path() || owner == dir.path()) && !dir.in_use();
+  return (owner == program.path() || owner == dir.path()) && !dir.in_use_on_any_host();
 } catch (const BadInput&) {
   return false;
 }

@@ -103,6 +103,13 @@ bool Lease::is_held_here(const Path& path) {
   return holder_in(first_line_of(lease_file(path, newest_lease(path)))) == Holder::here;
 }
 
+bool Lease::is_held_elsewhere(const Path& path) {
+  const std::uint64_t last = newest_lease(path);
+  const Path file = lease_file(path, last);
+  return last > 0 && holder_in(first_line_of(file)) == Holder::elsewhere &&
+         !waits_out_holder(file, Timeouts::lease_expiry / 2);
+}
+
 // The files of earlier holders are never removed, so that a process that was paused cannot create
 // one of them and think that it holds the lease.
 Lease::Lease(Path path, std::uint64_t number, File file, Duration renewal_interval)

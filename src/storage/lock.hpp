@@ -24,6 +24,8 @@ class Lease {
   static std::unique_ptr<Lease> acquire(const Path& path, Duration expiry = Timeouts::lease_expiry);
   // Whether a live process on this machine holds it.
   static bool is_held_here(const Path& path);
+  // Whether one on another machine renews it. Blocks for three renewals if that one has died.
+  static bool is_held_elsewhere(const Path& path);
 
   Lease(const Lease&) = delete;
   ~Lease();
