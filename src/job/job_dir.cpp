@@ -125,9 +125,10 @@ std::string instance_mark(std::uint64_t number) { return fmt::format("instance-{
 
 // A job writes over files with these names, so they must not be there when it starts.
 bool is_reserved(const std::string& name) {
-  static const std::set<std::string> names = {
-      "secret",        "ledger",      "etcd",         "last-record", "shown-record",
-      "last-delivery", "noted-input", "noted-drafts", "noted-basis", from_start_mark};
+  static const std::set<std::string> names = {"secret",         "ledger",       "etcd",
+                                              "last-record",    "shown-record", "last-delivery",
+                                              "noted-input",    "noted-drafts", "noted-basis",
+                                              "noted-findings", from_start_mark};
   return names.contains(name) || is_local_store(name);
 }
 

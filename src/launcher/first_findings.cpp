@@ -4,6 +4,7 @@
 #include <blockwork/detail/publisher_role.hpp>
 
 #include "protocol/publishing/publisher.hpp"
+#include "status/status.hpp"
 
 namespace bw {
 namespace {
@@ -27,7 +28,7 @@ Ids read_ids(const fs::path& path) try {
 void keep_or_recall_findings(PreparedJob& job) {
   const fs::path path = job.dir.path() / "noted-findings";
   if (job.resumed && job.was_here_before && !job.from_start) {
-    if (!storage::status_of(job.dir.last_record())) job.first_findings = read_ids(path);
+    job.first_findings = {read_ids(path), read_record_copy(job.dir.last_record())};
     return;
   }
   Ids ids;
@@ -38,9 +39,13 @@ void keep_or_recall_findings(PreparedJob& job) {
 // One that was not kept counts as no output, so that the job replaces nothing there.
 std::vector<Edition> first_findings_of(const PreparedJob& job, const Record& record) {
   std::vector<Edition> found = present_findings(job);
-  if (!job.first_findings || record.fresh_starts > 0) return found;
-  for (std::size_t i = 0; i < found.size(); ++i)
-    found[i].id = i < job.first_findings->size() ? (*job.first_findings)[i] : "";
+  if (!job.first_findings) return found;
+  const auto& [ids, seen] = *job.first_findings;
+  const bool has_begun_again =
+      seen ? seen->run != record.run || seen->fresh_starts != record.fresh_starts
+           : record.fresh_starts > 0;
+  if (has_begun_again) return found;
+  for (std::size_t i = 0; i < found.size(); ++i) found[i].id = i < ids.size() ? ids[i] : "";
   return found;
 }
 

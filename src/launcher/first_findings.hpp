@@ -1,7 +1,7 @@
 #pragma once
 
 // A job notes the editions that it has found only once its ledger has a record (edition_log.hpp),
-// but it can be resumed sooner. So until then, its directory keeps them.
+// but it can be resumed sooner, and the ledger may lose that note. So its directory keeps them too.
 
 #include "launcher/prepared_job.hpp"
 

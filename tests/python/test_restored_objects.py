@@ -30,3 +30,10 @@ def test_a_script_is_resumed_past_it_unless_its_bytes_differ(jobs, s3, ending):
     restore(s3, url, lambda data: data[:200] + bytes([data[200] ^ 1]) + data[201:])
     resumed = blockwork("resume job")
     assert resumed.returncode != 0 and resumed.stdout == "" and url in resumed.stderr
+
+
+def test_an_append_does_not_hide_a_folder_of_parquet_that_was_uploaded(jobs, s3):
+    blockwork("synth 2,1,64,64 -o ocean.nc", check=True)
+    blockwork("census ocean.nc -o eddies.parquet --processes 1", check=True)
+    refused = blockwork("census ocean.nc --append -o", s3.upload("eddies.parquet"))
+    assert refused.returncode == 2 and "a folder that has been uploaded" in refused.stderr

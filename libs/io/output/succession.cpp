@@ -5,6 +5,7 @@
 #include <blockwork/io/dataset.hpp>
 #include <blockwork/io/table_reader.hpp>
 
+#include "io/output/bucket.hpp"
 #include "io/output/replacing.hpp"
 
 namespace bw {
@@ -78,6 +79,17 @@ void copy_earlier_output(const Destination& destination, const std::function<voi
 
 namespace {
 
+// In a bucket, a table of Parquet is one object, which would hide those under its name.
+void refuse_uploaded_folder(const io::Destination& destination) {
+  if (!destination.is_in_bucket() || destination.format() != io::Format::parquet ||
+      io::urls_under(destination, destination.path() + "/").empty())
+    return;
+  throw BadInput(
+      fmt::format("cannot append to {}: it is a folder that has been uploaded; append to that "
+                  "folder on a disk, or run on the whole record under another name",
+                  destination.path()));
+}
+
 detail::EarlierOutput describe(const io::Destination& destination, const io::Occupant& occupant) {
   const std::string& path = destination.path();
   if (!occupant.obstacle.empty()) {
@@ -102,6 +114,7 @@ detail::EarlierOutput detail::find_earlier_output(const std::string& path) {
   for (int tries = 1;; ++tries) {
     destination.area().restore_occupant();
     const std::optional<io::Occupant> occupant = destination.area().occupant();
+    if (!occupant) refuse_uploaded_folder(destination);
     if (!occupant) return {};
     try {
       return describe(destination, *occupant);

@@ -5,8 +5,6 @@
 #include <algorithm>
 #include <blockwork/serialize.hpp>
 
-#include "base/require.hpp"
-
 namespace bw {
 
 bool EditionLog::note(const std::vector<Edition>& found, const std::vector<Edition>& drafts) {
@@ -24,10 +22,9 @@ bool EditionLog::note(const std::vector<Edition>& found, const std::vector<Editi
     if (!next) return false;
     auto page = from_bytes<Page>(*next);
     std::ranges::move(page.entries, std::back_inserter(entries_));
-    if (page.founders.contains(job_.fresh_starts)) {
-      BW_REQUIRE(!founders_);
+    // They are named twice if a register has been lost, and written anew.
+    if (!founders_ && page.founders.contains(job_.fresh_starts))
       founders_ = page.founders.at(job_.fresh_starts);
-    }
     ++registers_read_;
     if (*next == ours) return true;
   }
