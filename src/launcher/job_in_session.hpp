@@ -15,6 +15,8 @@ class JobInSession {
   // The fingerprint that the job had first (session/first_fingerprints.hpp).
   virtual Hash as_first(Hash fingerprint) const = 0;
   virtual void fail_if_dropped() const = 0;
+  // The number of the job after which the program now runs its own code. Nothing during a job.
+  virtual std::optional<int> job_passed() const = 0;
 
   // Nobody goes on to the next job until one of the result's holders has called on_published. A
   // result may turn out void, and the job end again in a later epoch, so the launcher first says

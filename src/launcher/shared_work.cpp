@@ -6,6 +6,7 @@
 #include <thread>
 
 #include "job/lease_keeper.hpp"
+#include "launcher/job_in_session.hpp"
 #include "launcher/joining.hpp"
 #include "runtime/fingerprint.hpp"
 #include "storage/ledger/blocking_ledger.hpp"
@@ -138,7 +139,11 @@ std::optional<Bytes> SharedWork::await(std::size_t part, RoleLease& lease, Time 
 std::vector<Bytes> share_work(const Bytes& topic, std::size_t parts, const ComputePart& compute) {
   if (!has_several_hosts() || detail::running_job != 0) return compute_all(parts, compute);
   const NodeOptions node = *Handover::from_environment().node;
-  const Bytes work = to_bytes(topic, parts, program_contents());
+  // A job may replace the files that the work reads, so no result is shared across one.
+  const JobInSession* const sequence = JobInSession::present();
+  const std::optional<int> job_passed = sequence != nullptr ? sequence->job_passed() : 0;
+  if (!job_passed) return compute_all(parts, compute);
+  const Bytes work = to_bytes(topic, parts, program_contents(), *job_passed);
   return from_bytes<std::vector<Bytes>>(agree_on(node, work, [&](storage::Registers& registers) {
     // The program's later jobs go on sharing, although the first is then done.
     static bool may_share = false;

@@ -49,6 +49,9 @@ class JobSequence final : public JobInSession {
 
   Hash as_first(Hash fingerprint) const override;
   void fail_if_dropped() const override { dir_.fail_if_dropped(); }
+  std::optional<int> job_passed() const override {
+    return has_failed_ ? std::nullopt : std::optional(job_);  // which is set until a turn ends well
+  }
   void on_delivery(const Record& record) override {
     epoch_ = record.view->epoch;
     launch_ = record.launch;

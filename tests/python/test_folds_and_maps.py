@@ -1,5 +1,6 @@
 """Halos, ghosts and regions follow the north fold, the seam and the holes that a field's 2-D coordinates show."""
 
+import collections
 import functools
 
 import blockwork as bw
@@ -132,6 +133,17 @@ def test_a_job_on_a_c_grid_must_say_where_each_array_lies():
     job.write_field("out.zarr", result=lambda state, block: stencil(state["u"], state["v"])[block.interior])
     job.run()
     assert_close(bw.open("out.zarr", "result").values, truth("mom", "uv"))
+
+
+@pytest.mark.parametrize("holder", ["dict", "attribute", "file"])
+def test_so_it_must_wherever_its_callback_keeps_them(holder):
+    u, v = arctic("mom", "u"), arctic("mom", "v")
+    v.to_netcdf("v.nc")
+    held = {"dict": dict(v=v), "attribute": collections.UserDict(v=v), "file": bw.open("v.nc")}[holder]
+    job = bw.Job.like(u, ghost={"y": DEPTH, "x": DEPTH}, **AROUND)
+    job.load(lambda block: dict(u=block.read(u), v=block.read(held["v"])))
+    with pytest.raises(bw.BadInput, match="lie on different points"):
+        job.swap_ghosts("u", "v", fold="vector")
 
 
 @pytest.mark.parametrize("names", [dict(y="yq"), dict(x="xq"), dict(y="yq", x="xq")], ids=str)

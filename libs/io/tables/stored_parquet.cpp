@@ -60,7 +60,9 @@ class StoredParquet final : public StoredTable {
       files_.emplace_back(std::move(file), FileVersion());
     std::vector<StoredFooter> footers(files_.size());
     in_parallel(files_.size(), usable_cores(), [&](std::size_t i) {
-      const auto file = InputFile::open(files_[i].first);
+      // This process may still hold the part as it was before an append gave it another link.
+      auto file = InputFile::open_and_cache(files_[i].first);
+      if (!file) file = InputFile::open(files_[i].first);  // which says that it is absent
       files_[i].second = file->version();
       footers[i] = read_footer(*file);
     });

@@ -57,7 +57,8 @@ class ArraysTable final : public io::StoredTable {
 std::shared_ptr<const io::StoredTable> open_table(const std::string& path) {
   const io::Format format = io::format_of(path);
   if (format == io::Format::csv) return io::open_csv(path);
-  if (format == io::Format::parquet) return io::open_parquet(path);
+  if (format == io::Format::parquet)
+    return io::open_parquet(path.substr(0, path.find_last_not_of('/') + 1));
   if (format != io::Format::other) return std::make_shared<ArraysTable>(path);
   io::refuse(path, "the name of a table must end in .csv, .parquet, .nc or .zarr");
 }

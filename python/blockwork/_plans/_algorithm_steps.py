@@ -1,18 +1,30 @@
 """Labelling, merge trees and particles as steps of an analyst's own plan."""
 
 import collections
+import contextlib
 import os
-from collections.abc import Callable, Hashable, Mapping, Sequence
+from collections.abc import Callable, Hashable, Iterable, Iterator, Mapping, Sequence
 from typing import Any
 
 from .._writing import _outputs
 from . import _particle_step, _persistence_step
 from ._block import Answer
 from .._reading._adjacency import Adjacency
+from .._reading._datasets import Dataset
 from .._reading._dimensions import names_of
 from .._errors import BadInput
 from ._grid import Grid
 from ._label_step import LabelStep, checked_measure
+
+
+def _with_members(values: Iterable[Any]) -> Iterator[Any]:
+    """In place of a Dataset of `bw.open`, those of its variables that can be read."""
+    for value in values:
+        if not isinstance(value, Dataset):
+            yield value
+        for name in value if isinstance(value, Dataset) else ():
+            with contextlib.suppress(BadInput):
+                yield value[name]
 
 
 class AlgorithmSteps:
@@ -29,7 +41,7 @@ class AlgorithmSteps:
 
     def _adjacency(self, cells: Any) -> Adjacency:
         known = self.grid._dimensions
-        others = known._variables_on_grid([*self._loaded, *self._inputs, *self._variables.values()])
+        others = known._variables_on_grid(_with_members([*self._loaded, *self._inputs, *self._variables.reachable()]))
         return Adjacency((one for one in (cells, *known.with_coordinates(), *others)
                           if names_of(one) and known.spans(one)), cells)
 

@@ -1,0 +1,39 @@
+"""Every machine that runs a loop of appends sees each edition of the record in turn."""
+
+import sys
+from pathlib import Path
+
+import pytest
+from harness import BLOCKWORK, blockwork, words
+from test_resuming_appends import short_record
+from test_resuming_series import in_the_folder_of_the_jobs  # noqa: F401
+
+NODE = "--listen 127.0.0.1 --machines 3 --processes 1 --secret own-secret --ledger ledger --jobs-dir jobs"
+
+
+@pytest.mark.long
+@pytest.mark.parametrize("catalog, labels", [("e.parquet", "l.zarr"), ("e.zarr", "l.nc"),
+                                             ("s3://bucket/e.nc", "s3://bucket/l.nc")])
+def test_no_machine_goes_by_what_it_or_another_saw_before_an_append(jobs, request, catalog, labels):
+    if "://" in catalog:
+        request.getfixturevalue("s3")
+    short_record(jobs)
+    Path("script.py").write_text(f"""
+import blockwork as bw
+for end in range(1, 7):
+    table = bw.census([f"day{{day:02}}.nc" for day in range(end)], output={catalog!r}, labels={labels!r}, append=True)
+    assert {{bw.open({labels!r}, "eddy").shape[0] for _ in range(6)}} == {{end}}
+print(table.snapshot.max())""")
+    blockwork("secret own-secret", check=True)
+    nodes = [jobs.spawn([BLOCKWORK, *words(f"node --name {name} --store {name} {NODE} --"), sys.executable,
+                         "script.py"], jobs.folder / name) for name in "abc"]
+    assert [node.wait() for node in nodes] == [0] * 3, [node.stderr for node in nodes]
+    assert "".join(node.stdout for node in nodes) == "5\n"
+
+
+def test_parquet_in_a_bucket_may_be_named_with_a_closing_slash(jobs, s3):
+    files = short_record(jobs).files
+    for end in 2, 3:
+        done = blockwork("census", *files[:end], "-o s3://bucket/e.parquet/ --append --processes 1")
+        assert done.returncode == 0, done.stderr
+    assert "appending 1 to the catalog's 2" in done.stderr
