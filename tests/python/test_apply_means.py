@@ -44,3 +44,43 @@ def test_a_function_may_change_a_dimension_only_if_the_gaps_stay_put(change, cou
     xr.testing.assert_allclose(bw.apply(lambda cells: cells.mean("time"), change(sst), **arguments), mean(sst))
     with_land = sst.where((sst.lat < 55) & ((sst.lat != 20) | (sst.lon > 0)))
     xr.testing.assert_allclose(bw.apply(mean, with_land, **arguments), mean(with_land))
+
+
+def seasons():
+    return xr.DataArray(np.sin(np.arange(1200) / 7)[:, None, None] + np.arange(12.).reshape(3, 4),
+                        {"time": range(1200), "depth": range(3), "x": range(4)})
+
+
+SELECTIONS = {
+    "from a day on": lambda s, day: s.where(s.time >= day),
+    "until a day": lambda s, day: s.sel(time=slice(None, day)),
+    "a flag that is steady": lambda s, day: (0 * s + (s.time < 960)).where(s.time >= day),
+    "one level": lambda s, day: s.isel(depth=0),
+}
+
+
+@pytest.mark.parametrize("day", [725, 760, 850, 950])
+@pytest.mark.parametrize("name", SELECTIONS)
+def test_a_function_that_leaves_out_some_days_of_a_block_is_refused_and_the_remedy_works(name, day):
+    sst, select = seasons(), SELECTIONS[name]
+    sst = sst.where((sst.depth > 0) | (sst.time >= day)) if name == "one level" else sst
+    arguments = dict(combine="nanmean", blocks={"time": 5}, processes=2)
+    with pytest.raises(bw.BadInput, match="combine a sum and a count"):
+        bw.apply(lambda s: select(s, day).mean("time"), sst, **arguments)
+    xr.testing.assert_allclose(bw.apply(lambda s: s.mean("time"), select(sst, day), **arguments),
+                               select(sst, day).mean("time"))
+
+
+def test_so_is_one_that_takes_more_cells_from_one_block_on():
+    sst = xr.DataArray(np.arange(1200.)[:, None] + np.arange(4), {"time": range(1200), "x": range(4)})
+    with pytest.raises(bw.BadInput, match="combine a sum and a count"):
+        bw.apply(lambda s: s.where((s.time >= 900) | (s.x == 0)).mean(), sst, combine="mean", blocks={"time": 4},
+                 processes=2)
+
+
+def test_but_it_may_leave_out_whole_blocks():
+    def mean(cells):
+        return cells.where(cells.time >= 900).mean("time")
+
+    sst = xr.DataArray(np.arange(1200.), {"time": range(1200)})
+    xr.testing.assert_allclose(bw.apply(mean, sst, combine="nanmean", blocks={"time": 4}, processes=2), mean(sst))

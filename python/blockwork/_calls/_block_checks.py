@@ -2,7 +2,7 @@
 
 import contextlib
 import warnings
-from collections.abc import Hashable, Sequence
+from collections.abc import Hashable, Mapping, Sequence
 
 import numpy as np
 
@@ -33,6 +33,12 @@ def _differ(ours: Returned, theirs: Returned, names: Sequence[Hashable], scales:
                 *(one.variables[name].values for one in (ours, *scales)))):
             return True
     return False
+
+
+def _unequal_parts(along: range) -> tuple[range, range]:
+    """If they were equal, the mean of their means would be right."""
+    cut = max(len(along) // 3, 1)
+    return along[:cut], along[cut:]
 
 
 class BlockChecks:
@@ -82,17 +88,17 @@ class BlockChecks:
                     raise BadInput(f"the function of apply looks further along {dim} than its depth of "
                                    f"{self._depths[axis]}, so the result depends on the blocks: raise `depth`, give a "
                                    f"`tolerance` if the difference is small, or give whole={dim!r}")
-            if long := [dim for dim in self._combined if len(box[dim]) > 1]:
+            if self._combination.how == "mean":
+                for dim in self._combined:
+                    self._check_weights(box, dim, result)
+                    self._check_mean_with_next(box, dim)
+            elif long := [dim for dim in self._combined if len(box[dim]) > 1]:
                 place = sum(box[dim].start // self._lengths[dim] for dim in self._combined)
-                if self._combination.how == "mean":  # its weights may be wrong only where a few cells have gaps
-                    self._check_combine(self._held, box, long[place % len(long)], result)
-                elif place % _BLOCKS_PER_MERGE_CHECK == 0:
+                if place % _BLOCKS_PER_MERGE_CHECK == 0:
                     self._check_combine(self._held, box, long[place // _BLOCKS_PER_MERGE_CHECK % len(long)])
                 for dim in long if self._combination.how == "sum" else ():
                     if self._may_count_twice(result, dim):
                         self._check_combine(self._held, box, dim, result)
-            for dim in self._combined if self._combination.how == "mean" else ():
-                self._check_mean_with_next(box, dim)
             return result
         except ValueError as error:
             if not has_empty_bins(error):
@@ -101,15 +107,26 @@ class BlockChecks:
         finally:
             self._held = Cutout({}, {})
 
+    def _check_weights(self, box: Box, dim: Hashable, mean: Returned) -> None:
+        """Any weights would merge two parts of which one is NaN, so such a part must have no cell that counts."""
+        if len(along := box[dim]) < 2:
+            return
+        parts = {}
+        for one in dict.fromkeys([*_unequal_parts(along), along[:1], along[-1:]]):
+            with contextlib.suppress(Exception), warnings.catch_warnings(action="ignore"):  # on a shape of no block
+                parts[one] = self._evaluate(self._held, {**box, dim: one})
+        if any(self._combination.leaves_out(part, self._held, {**box, dim: one}, mean) for one, part in parts.items()):
+            raise BadInput(f"the function's mean leaves out some cells along {dim}, so it is unknown what each block "
+                           "counts for: select or mask them before the call, or combine a sum and a count")
+        self._check_parts(self._held, box, dim, {along: mean} | parts)
+
     def _check_mean_with_next(self, box: Box, dim: Hashable) -> None:
-        """The gaps may change just where the block ends, as they must if it is one snapshot."""
+        """The cells that count may change just where the block ends, as they must if it is one snapshot."""
         if (end := box[dim].stop) == self._operands.sizes[dim]:
             return
         pair = {**box, dim: range(end - 1, end + 1)}
         cutout = self._cutout_with(self._operands.with_halo(pair))
-        if any(np.diff(np.isnan(cutout.arrays[key]), axis=one.dims.index(dim)).any()
-               for key, one in self._operands.sources.items() if dim in one.dims and is_real(one)):
-            self._check_parts(cutout, pair, dim, None, counts_nan=False)  # the merge of the blocks judges a NaN
+        self._check_parts(cutout, pair, dim, {}, counts_nan=False)  # the merge of the blocks judges a NaN
 
     def _may_count_twice(self, result: Returned, dim: Hashable) -> bool:
         """The sum of a Dataset has a variable that never had `dim`, which would count once for each block."""
@@ -192,27 +209,28 @@ class BlockChecks:
             box = {one: along[max((len(along) - length) // 2, 0):][:length] if one in self._layout.free else along
                    for one, along in box.items()
                    for length in [_MERGED_LENGTH if one in self._combined else _KEPT_LENGTH]}
-        self._check_parts(cutout, box, dim, result)
+        self._check_parts(cutout, box, dim, {box[dim]: result} if result else {})
 
-    def _check_parts(self, cutout: Cutout, box: Box, dim: Hashable, result: Returned | None,
+    def _check_parts(self, cutout: Cutout, box: Box, dim: Hashable, known: Mapping[range, Returned],
                      counts_nan: bool = True) -> None:
-        if len(box[dim]) < 2 or not self._parts_differ(cutout, box, dim, result, counts_nan):
+        """`known` has the results that are at hand, by their ranges along `dim`."""
+        if len(box[dim]) < 2 or not self._parts_differ(cutout, box, dim, known, counts_nan):
             return
         wide = self._operands.with_halo(box)  # a sum of many values in float32 depends on their order
         doubles = {key: array.astype(float) if array.dtype.kind == "f" and key in self._spanning else array
                    for key, array in self._operands.copies(cutout, wide).items()}
-        if self._parts_differ(Cutout(wide, doubles), box, dim, None, counts_nan):
+        if self._parts_differ(Cutout(wide, doubles), box, dim, {}, counts_nan):
             raise BadInput(f"`combine` does not make the result of a block from those of its parts along {dim}, so the "
                            f"answer depends on the blocks: give whole={dim!r}. For a mean with weights or groups, "
                            "combine a sum and a count; for a sum that does not skip NaN, give combine=operator.add")
 
-    def _parts_differ(self, cutout: Cutout, box: Box, dim: Hashable, whole: Returned | None, counts_nan: bool) -> bool:
-        """The two parts are unequal, or the mean of their means would be right."""
-        cut, combination = max(len(box[dim]) // 3, 1), self._combination
+    def _parts_differ(self, cutout: Cutout, box: Box, dim: Hashable, known: Mapping[range, Returned],
+                      counts_nan: bool) -> bool:
+        combination = self._combination
         try:
             with warnings.catch_warnings(action="ignore"):
-                whole = whole or self._evaluate(cutout, box)
-                parts = [self._evaluate(cutout, {**box, dim: along}) for along in (box[dim][:cut], box[dim][cut:])]
+                whole, *parts = (known.get(along) or self._evaluate(cutout, {**box, dim: along})
+                                 for along in (box[dim], *_unequal_parts(box[dim])))
         except BadInput:
             raise
         except Exception:  # on a shape that the job never gives it

@@ -73,8 +73,16 @@ class Combination:
                     for one in cutout.arrays.values() if one.dtype.kind == "f"):
                 raise BadInput(_BOTH_INFINITIES)
             if self.how == "mean":
-                returned.weights[name] = self._weights_of(name, returned, cutout, box)
+                counts, cells = self._counts_of(name, returned, cutout, box)
+                # A function that makes something of no values has taken the absent cells for values.
+                returned.weights[name] = np.where(np.isnan(variable.values), 0.0, np.where(counts > 0, counts, cells))
         return returned
+
+    def leaves_out(self, part: Returned, cutout: Cutout, box: Box, whole: Returned) -> bool:
+        """Whether `part`, the mean of `box`, makes nothing of some cells that count in the weight of `whole`."""
+        empty = {name: (part.weights[name] == 0) & (weights > 0) for name, weights in whole.weights.items()}
+        return any(one.any() and (one & (self._counts_of(name, part, cutout, box)[0] > 0)).any()
+                   for name, one in empty.items())
 
     def _has_own_labels(self, returned: Returned, dim: Hashable) -> bool:
         given, own = self._operands.variable_named(dim)[1], returned.variables.get(dim)
@@ -89,8 +97,8 @@ class Combination:
                            f"mean: select, sort or relabel {changed} before the call, or combine a sum and a count")
         return math.prod(has_value.sizes[dim] for dim in merged)
 
-    def _weights_of(self, name: Hashable, returned: Returned, cutout: Cutout, box: Box) -> np.ndarray:
-        """How many cells have a value: in the variable of the same name, or else in all the fields."""
+    def _counts_of(self, name: Hashable, returned: Returned, cutout: Cutout, box: Box) -> tuple[Any, int]:
+        """How many cells have a value, and of how many: in the variable of that name, or else in all the fields."""
         import xarray
 
         if (mean := returned.variables[name]).dtype.kind not in "fc":
@@ -108,9 +116,7 @@ class Combination:
             counts = self._count_without_places(has_value, mean, changed[0])
         else:
             counts = has_value.sum(dropped).set_dims(dict(mean.sizes)).values
-            # A function that makes something of no values has taken the absent cells for values.
-            counts = np.where(counts > 0, counts, math.prod(has_value.sizes[dim] for dim in dropped))
-        return np.where(np.isnan(mean.values), 0.0, float(repeats) * counts)
+        return repeats * counts, repeats * math.prod(has_value.sizes[dim] for dim in dropped)
 
     def finished(self, part: Returned) -> Returned:
         """With the types that the function gives."""
