@@ -128,6 +128,15 @@ def test_a_large_catalog_keeps_its_files(jobs, request, table, at):
     record.run(0, 1, "")  # so the seals are right
 
 
+def test_an_idle_append_that_is_repeated_writes_the_same_bytes(jobs):
+    record = Record(jobs, "parquet", shape=(3, 1, 30, 40))
+    for _ in range(2):
+        record.run(0, 3)
+    before = contents(jobs.folder, record.names)
+    record.run(0, 3)
+    assert contents(jobs.folder, record.names) == before
+
+
 def test_no_earlier_cell_is_read(jobs):
     record, store = Record(jobs), jobs.folder / "ocean.zarr"
     whole = xr.concat([xr.load_dataset(file, decode_times=False) for file in record.files], "time")
@@ -151,15 +160,18 @@ def test_a_gap_in_time_is_judged_by_the_whole_record_and_files_may_have_their_ow
     record.assert_reaches(7)
 
 
-def test_a_long_record_is_not_inspected_again(jobs, s3):
+def test_the_earlier_files_of_a_long_record_are_opened_once_for_their_dates(jobs, s3):
     record = Record(jobs, shape=(300, 1, 16, 24))
     for file in record.files:
         s3.upload(file)
     record.run(0, 295, "")
     s3.faults()
     record.run(0, 0, "s3://bucket/day???.nc --append")
-    assert s3.counts()["GET"] < 100
+    assert s3.counts()["GET"] < 100 + 295
     record.assert_reaches(300)
+    with netCDF4.Dataset(record.files[133], "a") as file:
+        file["time"][:] += .5
+    record.assert_refuses("lacks the files' snapshot of 2001-05-14", 0, 300)
 
 
 def test_files_without_times_are_counted(jobs):
