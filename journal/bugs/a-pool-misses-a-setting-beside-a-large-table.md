@@ -1,15 +1,16 @@
 # A pool misses a setting that is read indirectly, if its module also holds other state
 
-Group: identity. Kind: wrong answer. Rank: 3. State: open.
+Group: identity. Kind: wrong answer. Rank: 3. State: fixed.
 
-**Found by.** Mending [the same fault of plain modules](a-pool-misses-a-setting-that-is-read-by-getattr.md). It breaks promise 148.
+**Found by.** Mending [the same fault of plain modules](a-pool-misses-a-setting-that-is-read-by-getattr.md). Independent checks found the other forms. It breaks promise 148.
 
-**How it showed.** The script sets a variable of its module, and the job reaches it only by `getattr` or through an accessor of xarray. If that module also has a large array, a package's object or a private value that has changed, the pool uses the default.
+**How it showed.** The script set a variable of its module, and the job reached it only by `getattr` or through an accessor of xarray. The pool used the default if that module also had a large array, or only a compiled pattern, an abstract class or an import from `__future__`.
+A flag was sent without its table if that lay in another module. And a list was replaced only under its public name, so a private alias or a default argument kept the old one.
 
-**Cause.** Such a module's settings are not sent, and the digest covers only what the code names.
+**Cause.** Only small, public settings were sent, and only for a module that seemed to have no other state.
 
-**Attempts.** We sent the settings alone, which gave a machine a flag without its table. Comparing them refused sound jobs. Sending all of a module's state with each call has not been tried.
+**Fix.** A machine is given [all that differs from its own import](../module-state.md).
 
-**Test.** `test_one_answer.py::test_a_setting_beside_a_large_table_is_sent`, which is expected to fail.
+**Test.** `test_one_answer.py::test_a_setting_beside_a_large_table_is_sent`, and `test_state_on_a_pool.py`.
 
-**To avoid it.** Pass the setting to the function as an argument.
+**Cost.** Each call of the analyst's code hashes the data in the analyst's modules, on both sides. If a value that is not small and plain differs, the call is sent a second time, with that value.

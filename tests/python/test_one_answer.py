@@ -129,6 +129,11 @@ SETTINGS = {
                                         "value = lambda: int(hidden(0))", {}, "resume"),
     "a set in an array's attributes": (f"import xarray\nsst = xarray.DataArray([1.], attrs=dict(names={NAMES}))\n"
                                        "value = lambda: " + WEIGHED.format("sst.attrs['names']"), {}, "resume"),
+    **{f"a set that Dask passes {how}": (
+        f"import dask.array\nnames = {NAMES}\nweigh = lambda one, among: one * {WEIGHED.format('among')}\n"
+        f"lazy = {lazy}\nvalue = lambda: int(np.sum(lazy.compute(scheduler='sync')))", {}, "resume")
+       for how, lazy in [("by position", "dask.delayed(weigh)(1, names)"),
+                         ("by name", "dask.array.ones(1).map_blocks(weigh, among=names)")]},
     "a set that is given to a method called add": (
         f"names = {NAMES}\nclass Sum:\n    def add(self, among): return {WEIGHED.format('among')}\n"
         "value = lambda: Sum().add(names)", {}, "resume"),

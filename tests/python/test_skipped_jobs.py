@@ -86,3 +86,14 @@ def test_a_script_that_enters_a_new_folder_in_each_run_is_resumed():
         fail_once()
     """, "--dir", Path("job").absolute())
     assert blockwork("resume job --unchanged").stdout == "18.0\n"
+
+
+@pytest.mark.known_issue("a-call-on-variables-in-the-order-of-a-set-is-not-resumed")
+def test_so_is_a_call_on_variables_in_another_order(monkeypatch):
+    monkeypatch.setenv("PYTHONHASHSEED", "random")
+    fail_here("""
+        names = set("abcdefghijklmnop")
+        print(float(bw.reduce(xr.Dataset({name: sst * ord(name) for name in sorted(names)})[list(names)], "sum").d))
+        fail_once()
+    """, "--dir", "job")
+    assert blockwork("resume job --any-order").stdout == "900.0\n"

@@ -18,7 +18,7 @@ from .. import _engine
 from .._errors import BadInput
 from .._fingerprint._code import imports_of, is_analysts, is_analysts_code, names_in_code
 from .._fingerprint._digest import Digest, _kinds
-from .._fingerprint._orders import InOrder, Orders, in_order
+from .._fingerprint._orders import InOrder, Orders, in_order, is_layer
 from .._plans._block import Answer, Merged
 from .._plans._grid import Grid
 from .._reading._datasets import Dataset, Variable
@@ -62,7 +62,7 @@ def _closed_up_strides(view: np.ndarray) -> list[int]:
     """NumPy adds in the order of memory, and joins axes that have no gap between them. These strides keep that order,
     and make each gap one cell wide."""
     strides, extent, own_extent = [0] * view.ndim, view.itemsize, view.itemsize
-    for axis in sorted(range(view.ndim), key=lambda axis: abs(view.strides[axis])):
+    for axis in sorted(range(view.ndim), key=lambda axis: (abs(view.strides[axis]), -axis)):
         if (own := view.strides[axis]) and view.shape[axis] > 1:
             step = extent + (0 if abs(own) == own_extent else view.itemsize)
             strides[axis] = step if own > 0 else -step
@@ -127,6 +127,7 @@ class Freezer(cloudpickle.Pickler):
         self.libraries: set[str] = set()  # the modules of the other functions
         self.opened: list[Any] = []  # what the machines will open again
         self.in_netcdf: list[Any] = []  # xarray's arrays
+        self.layers: list[Any] = []  # of Dask's graphs
         self.shared = shared
 
     def reducer_override(self, value: Any) -> Any:
@@ -170,6 +171,8 @@ class Freezer(cloudpickle.Pickler):
             return _with_strides, (np.ascontiguousarray(value), _closed_up_strides(value))
         if type(value).__name__ in _NETCDF:
             self.in_netcdf.append(value)
+        if is_layer(value):
+            self.layers.append(value)
         is_ours = any(str(kind.__module__).partition(".")[0] == "blockwork" for kind in type(value).__mro__)
         if is_ours and (recipe := getattr(value, "__dict__", {}).get("_recipe")):
             is_extended = is_analysts(type(value).__module__) or value is self._job

@@ -13,7 +13,7 @@ from typing import Any, TypeVar
 from .. import _engine
 from .._errors import BadInput, JobFailed
 from .._fingerprint import _identity
-from .._fingerprint._orders import Orders, own_functions
+from .._fingerprint._orders import Orders, arguments_in, own_functions
 from .._reading import _arrays_ahead
 from . import _notebook, _options
 from ._module_state import CannotLoad, LacksState
@@ -115,7 +115,7 @@ def _payload(task: Any, job: Any, is_self_contained: bool, asked: dict[Any, bool
     orders = Orders(roots := [task, job and job._variables.callbacks], left_out)
     freezer = _with_task(FreezerOfCalls(job, orders), task)
     if functions := own_functions(freezer.code):
-        first, orders = orders, Orders(roots := [*roots, *functions], left_out)
+        first, orders = orders, Orders(roots := [*roots, *functions, *arguments_in(freezer.layers)], left_out)
         if orders.digests(repr) != first.digests(repr):
             freezer = _with_task(FreezerOfCalls(job, orders), task)
     if freezer.code and not is_self_contained:

@@ -22,7 +22,7 @@ from .._reading._adjacency import Adjacency
 from .._fingerprint._call_site import call_site
 from .._fingerprint._code import is_analysts_code
 from .._fingerprint._digest import Digest, as_input, digest_of
-from .._fingerprint._orders import Orders, own_functions
+from .._fingerprint._orders import Orders, arguments_in, is_layer, own_functions
 from .._reading._dimensions import joined_lessons, names_of
 from .._errors import BadInput, warn
 from ._grid import Grid, Neighbors, Windows, neighbors_named
@@ -520,7 +520,9 @@ class Job(StatisticsSteps, OutputSteps, AlgorithmSteps, SlidingSteps):
                                 orders)
 
     def _orders(self, digest: Digest) -> dict[str, str]:
-        orders = Orders([*self._variables.callbacks, *own_functions(digest.code)], self._left_out)
+        functions = own_functions(digest.code)
+        in_graphs = arguments_in(filter(is_layer, digest.values_met() if functions else ()))
+        orders = Orders([*self._variables.callbacks, *functions, *in_graphs], self._left_out)
         if _node.shared_name() and _identity.start_of_client is None:
             orders.refuse_addresses()
         return orders.digests(digest_of) | ({} if _node.options() else _circumstances.variables_set(digest.words()))

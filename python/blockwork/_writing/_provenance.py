@@ -37,6 +37,8 @@ def as_text(value: Any) -> str:
 def _is_array(value: Any) -> bool:
     """Judged by its type, since asking an unknown object for an attribute may do anything."""
     package = type(value).__module__.partition(".")[0]
+    if type(value).__module__ == "dask.delayed":  # It seems to have every attribute.
+        return False
     return isinstance(value, (Variable, Dataset, np.ndarray)) or (
         package in ("xarray", "dask", "zarr", "netCDF4") and (hasattr(value, "data_vars") or hasattr(value, "shape")))
 

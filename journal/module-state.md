@@ -1,0 +1,34 @@
+# Giving a pool the state of the analyst's modules
+
+9 January 2027.
+
+## The problem, and how we knew
+
+A pool's machines import the analyst's modules afresh. The digest refuses a job whose code names a variable that the script has changed. But code also reaches variables by `getattr` or through an accessor, and then [got the default](bugs/a-pool-misses-a-setting-beside-a-large-table.md).
+
+## The options
+
+| option | what speaks against it |
+| --- | --- |
+| Compare all variables, and refuse on any difference | It refused sound jobs, as for a time of import that nothing uses |
+| Send the small, public settings | A machine got a flag without the table that it guards |
+| Send them only if they are all of a module's state | An import from `__future__` counted as state, and the table may be in another module |
+| Send everything with every call | A table that each machine loads at import anyway would travel each time, and so would the modules that the job does not use |
+
+## The choice
+
+The client sends a digest of every variable, and the small, plain values themselves. A machine compares those of the modules that it has imported. If it lacks a value that differs, it answers with the places, and the client sends the call again with them.
+All values travel in one pickle, so two names for one list stay that. The state includes the attributes of classes, and the defaults, closures and caches of functions.
+
+A value that cannot be pickled or loaded, or has over 256 MB, is replaced by an object that refuses the job when it is used. So an open log beside a changed setting refuses nothing.
+If all that a module lacks is a handle that is still `None`, it is left as it was imported, and opens its own.
+
+## What it costs
+
+These are single runs on a busy host, with a pool of two machines.
+
+| the module | before | after |
+| --- | --- | --- |
+| only functions | 0.5 s | 0.5 s |
+| 400 MB and a dict of 300,000 numbers, made at import | 4.4 s | 4.7 s |
+| imports pandas, SciPy and Matplotlib, and has objects that differ, so the call is sent twice | 2.0 s | 3.9 s |
