@@ -469,3 +469,15 @@ def test_a_move_shows_although_no_array_has_the_dates_any_more():
     forecast(2).to_zarr("latest.zarr", mode="w")
     with contextlib.suppress(bw.BadInput):
         assert bw.compute(by_day, processes=1).sel(day=1).mean() == 1
+
+
+@pytest.mark.parametrize("name", ["out.zarr", "out.nc"])
+@pytest.mark.parametrize("options", [{}, {"append_dim": "time"}])
+def test_a_result_may_be_resampled_until_it_is_replaced(name, options):
+    derive = DERIVED["resample"][0]
+    derived = derive(bw.compute(forecast(1).sst.chunk() + 0, name, processes=1, **options))
+    gc.collect()
+    np.testing.assert_array_equal(means_of(derived), derive(forecast(1).sst).mean("x"))
+    bw.compute(forecast(2).sst.chunk() + 0, name, processes=1)
+    with pytest.raises(bw.BadInput, match="replaced"):
+        means_of(derived)

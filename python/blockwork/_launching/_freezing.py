@@ -127,6 +127,7 @@ class Freezer(cloudpickle.Pickler):
         self.libraries: set[str] = set()  # the modules of the other functions
         self.opened: list[Any] = []  # what the machines will open again
         self.in_netcdf: list[Any] = []  # xarray's arrays
+        self.labelled: list[Any] = []  # its DataArrays and Datasets
         self.layers: list[Any] = []  # of Dask's graphs
         self.shared = shared
 
@@ -171,6 +172,8 @@ class Freezer(cloudpickle.Pickler):
             return _with_strides, (np.ascontiguousarray(value), _closed_up_strides(value))
         if type(value).__name__ in _NETCDF:
             self.in_netcdf.append(value)
+        if "xarray.DataArray" in kinds or "xarray.Dataset" in kinds:
+            self.labelled.append(value)
         if is_layer(value):
             self.layers.append(value)
         is_ours = any(str(kind.__module__).partition(".")[0] == "blockwork" for kind in type(value).__mro__)
@@ -302,7 +305,7 @@ class Fingerprint:
         self._sets_of_modules = [
             (module, name, one) for module in (list(sys.modules) if walked else ()) if is_analysts(module)
             for name, one in getattr(sys.modules[module], "__dict__", {}).items() if id(one) in walked]
-        self._files = HeldByXarray(freezer.in_netcdf)
+        self._files = HeldByXarray(freezer.in_netcdf, freezer.labelled)
 
     def _values_met(self, steps: Any) -> list[Any]:
         (digest := _DigestOfThawed(self._left_out)).of(self._parts, steps)

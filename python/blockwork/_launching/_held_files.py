@@ -16,16 +16,11 @@ import numpy as np
 from .. import _engine
 from .._errors import BadInput
 from .._fingerprint._identity import paths_of_leaf
-from .._reading._age import is_old
+from .._reading import _remembered, _vouched
+from .._reading._age import is_old, version
 from .._reading._lazy import NOT_RECOGNISED
 from .._reading._replaced import OPEN_AGAIN, ReplacementCheck, is_held_open
 from .._reading._xarray import path_of
-
-
-def version(path: str, is_written: bool = False) -> Any:
-    """Some file systems give a file another inode on each host, but the time of one that is written says nothing."""
-    about = os.stat(path)
-    return about.st_ino if is_written else (about.st_size, about.st_mtime_ns, about.st_ctime_ns)
 
 
 def _replaced(path: str, remedy: str = "map it again") -> BadInput:
@@ -85,9 +80,9 @@ def _paths_of_held(leaf: Any) -> list[str]:
 
 
 class HeldByXarray:
-    """The local NetCDF files that the client has open beneath some of xarray's arrays."""
+    """The local NetCDF files that the client has open beneath `leaves`, and the coordinates beneath `labelled`."""
 
-    def __init__(self, leaves: Iterable[Any]) -> None:
+    def __init__(self, leaves: Iterable[Any], labelled: Iterable[Any]) -> None:
         self._held = [(leaf, path, version(path)) for leaf in filter(is_held_open, leaves)
                       for path in _paths_of_held(leaf)]
         check, inspected = ReplacementCheck(), functools.cache(lambda path: _engine.Dataset([path]).files()[0])
@@ -100,9 +95,11 @@ class HeldByXarray:
                     stored = inspected(path).variable(leaf.variable_name)
             if check.holds_another_file(leaf, path, stored):
                 raise _replaced(path, OPEN_AGAIN)
+        self._coordinates = _remembered.vouch_for(labelled)
 
     def hold(self) -> None:
         """On a machine, which from then on notices a replacement as any script does."""
+        _vouched.take_from_client(self._coordinates)
         for leaf, path, held in self._held:
             leaf.datastore._manager.acquire()
             if version(path) != held:

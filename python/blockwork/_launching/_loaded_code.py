@@ -18,8 +18,8 @@ from typing import Any
 
 from .._errors import BadInput
 from .._fingerprint import _code
-from .._reading._age import is_old
-from ._held_files import mappings, version
+from .._reading._age import is_old, version
+from ._held_files import mappings
 
 _first_seen: dict[str, tuple[Any, str]] = {}  # each module's `__spec__`, which a reload renews, and its file's hash
 

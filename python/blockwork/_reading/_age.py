@@ -3,8 +3,15 @@
 import functools
 import os
 import time
+from typing import Any
 
 from .._fingerprint import _identity
+
+
+def version(path: str, is_written: bool = False) -> Any:
+    """Some file systems give a file another inode on each host, but the time of one that is written says nothing."""
+    about = os.stat(path)
+    return about.st_ino if is_written else (about.st_size, about.st_mtime_ns, about.st_ctime_ns)
 
 
 @functools.cache

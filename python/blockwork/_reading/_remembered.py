@@ -17,7 +17,7 @@ from typing import Any
 import numpy as np
 
 from .. import _engine
-from . import _age, _reader_process, _stamps
+from . import _age, _reader_process, _stamps, _vouched
 from .._errors import BadInput
 from .._fingerprint._identity import stacks_under
 from ._lazy import NOT_RECOGNISED, Picked, View
@@ -26,7 +26,7 @@ from ._remote import pickle_of
 from ._replaced import OPEN_AGAIN, is_held_open
 from ._retries import repeated
 from ._stamps import Coordinate
-from ._xarray import Files, name_of, path_of
+from ._xarray import Files, is_unchanged_result, name_of, path_of
 
 _KEEP_IT = "keep the Dataset as it was opened in a variable of its own"
 _MAX_CACHED_BYTES, _MAX_CACHED_CHUNKS = 64 << 10, 500  # HDF5's defaults for a contiguous variable, and for chunks
@@ -240,6 +240,7 @@ class _Comparison:
         self._stored: dict[tuple[str, str], Coordinate | None] = {}  # by the file or store, and the dimension
         self._is_old = functools.cache(_age.is_old)
         self._open_store = functools.cache(lambda path: _engine.Dataset([path]).files()[0])
+        self.seen: list[_vouched.Seen] = []
 
     def axes_under(self, array: Any) -> list[_Axis]:
         return [axis for leaf in _leaves(array.variable._data) for axis in self._axes_of(leaf)]
@@ -316,20 +317,35 @@ class _Comparison:
             axes = self._axes.setdefault(id(leaf), [])
             is_zarr = type(leaf).__name__ == "ZarrArrayWrapper"
             path = name_of(leaf)
-            if not path or (not is_zarr and (self._is_old(path) or self._files.has_etag_as_opened(leaf))):
+            if not path or is_unchanged_result(leaf) or (
+                    not is_zarr and (self._is_as_opened(leaf, path) or self._files.has_etag_as_opened(leaf))):
                 return axes
             dims, place = self._files.dims_of(leaf), os.path.dirname(path) if is_zarr else path
             for dim in dims:
-                if is_zarr and self._is_old(path) and self._is_old(f"{place}/{dim}", True):
+                if is_zarr and self._is_as_opened(leaf, f"{place}/{dim}", beside=path):
                     continue
                 key = (place, dim) if is_zarr or path_of(leaf) else (f"{place} {id(leaf.datastore)}", dim)
                 if key not in self._stored:
                     self._stored[key] = (self._files.coordinate(leaf, dim, self._open_store)
                                          or self._read_by_library(leaf, path, dim))
-                if (stored := self._stored[key]) and not (
+                if not (stored := self._stored[key]):
+                    continue
+                axis = _Axis(leaf, path, dims, dim, stored)
+                if not self._is_vouched_for(leaf, dim, _vouched.version_of_labels(stored, axis.length), path) and not (
                         self._files.is_inspected(leaf) and _handle_remembers(leaf, dim, stored)):
-                    axes.append(_Axis(leaf, path, dims, dim, stored))
+                    axes.append(axis)
         return self._axes[id(leaf)]
+
+    def _is_as_opened(self, leaf: Any, path: str, beside: str | None = None) -> bool:
+        """By the age of a file, or of a Zarr coordinate and the array that it lies `beside`."""
+        if self._is_old(beside or path) and (not beside or self._is_old(path, True)):
+            self.seen.append(_vouched.Seen(leaf, path, _vouched.version_of_path(path)))
+            return True
+        return _vouched.is_vouched_for(_vouched.Seen(leaf, path, _vouched.version_of_path(path)), beside or path)
+
+    def _is_vouched_for(self, leaf: Any, dim: str, version: Any, path: str) -> bool:
+        self.seen.append(_vouched.Seen(leaf, dim, version))
+        return _vouched.is_vouched_for(self.seen[-1], path)
 
     def _read_by_library(self, leaf: Any, path: str, dim: str) -> Coordinate | None:
         if type(leaf).__name__ == "ZarrArrayWrapper":
@@ -397,8 +413,8 @@ class _Comparison:
         return axes
 
 
-def refuse_if_moved(sources: Iterable[Any], files: Files) -> None:
-    """Raises BadInput unless the lazy arrays of xarray among `sources` agree with their files."""
+def refuse_if_moved(sources: Iterable[Any], files: Files) -> list[_vouched.Seen]:
+    """Raises BadInput unless the lazy arrays of xarray among `sources` agree with the versions that it returns."""
     sources = [one for one in sources if str(type(one).__module__).startswith("xarray.")]
     with contextlib.ExitStack() as cleanup:
         cleanup.callback((reader := _reader_process.ReaderProcess()).stop)
@@ -407,3 +423,12 @@ def refuse_if_moved(sources: Iterable[Any], files: Files) -> None:
         all_axes = [axis for array in arrays for axis in comparison.axes_under(array)]
         for array in arrays:
             comparison.check(array, all_axes)
+        return comparison.seen
+
+
+def vouch_for(sources: Iterable[Any]) -> list[_vouched.Seen]:
+    """As `refuse_if_moved`, for a pool's client. That reads no header of an array whose files are all old."""
+    arrays = [array for source in sources for array in _arrays_in(source)]
+    (files := Files()).inspect([array for array in arrays if not all(
+        _age.is_old(path) for path in filter(None, map(name_of, _leaves(array.variable._data))))])
+    return refuse_if_moved(arrays, files)

@@ -11,6 +11,7 @@ import hashlib
 import io
 import itertools
 import math
+import pickle
 import posixpath
 import re
 import urllib.error
@@ -32,7 +33,8 @@ _REQUESTS_AT_ONCE = 32
 def header_of(array: Any) -> Header | None:
     """Its shape, and all that says what its stored numbers mean. None for an array of an unknown kind."""
     if hasattr(array, "metadata"):
-        layout, attrs = array.metadata.to_dict() | {"shape": None, "attributes": None}, array.attrs
+        metadata = pickle.loads(pickle.dumps(array.metadata))  # as for a pool, which gives a shard's bytes an order
+        layout, attrs = metadata.to_dict() | {"shape": None, "attributes": None}, array.attrs
     elif hasattr(array, "get_array"):  # xarray's, around one of netCDF4 or h5netcdf
         array = array.get_array()
         layout = {"dtype": array.dtype, "dims": getattr(array, "dimensions", None)}

@@ -51,10 +51,20 @@ def _close_files() -> None:
         manager.close()
 
 
-def _refuse_replaced_result(reader: Any) -> None:
-    """The engine reads by name, and so bypasses the checks with which _read_back.py opens a call's result."""
-    if type(reader).__module__.startswith("blockwork."):
+def _refuse_replaced_result(reader: Any) -> bool:
+    """The engine reads by name, and so bypasses the checks with which _read_back.py opens a call's result.
+
+    Returns whether it is the reader of a result.
+    """
+    if is_result := type(reader).__module__.startswith("blockwork."):
         reader.refuse_if_replaced()
+    return is_result
+
+
+def is_unchanged_result(leaf: Any) -> bool:
+    """Whether it lies in a call's lazy result, which knows its own version. Raises BadInput if that is gone."""
+    is_zarr = type(leaf).__name__ == "ZarrArrayWrapper"
+    return _refuse_replaced_result(leaf._array.store if is_zarr else getattr(leaf.datastore._manager, "_opener", None))
 
 
 def _path_of_zarr(array: Any) -> str:

@@ -1,0 +1,15 @@
+# A pool gave February's mean as January's, since only its client had the opened Dataset
+
+Group: input. Kind: wrong answer. Rank: 2. State: fixed.
+
+**Found by.** Tried as a new user would. It broke promises 89, 148 and 149.
+
+**How it showed.** A store was replaced by a later forecast, and `bw.compute(ds.sst.sel(time="2021-01").mean("time"))` read the new cells at the old positions. The same call on the host was refused. A pool also refused to coarsen or resample any new store, and advised keeping the Dataset, which had no effect.
+
+**Cause.** The comparison of coordinates looks for evidence among the Datasets and open handles of its own process. It ran only on the machines, which have neither.
+
+**Fix.** The client makes that comparison for every object of xarray that it sends. With them it sends the versions that it saw: a hash of each new coordinate, and the size and times of each old one. A machine accepts just those, and refuses any other, so a store that moves on while the job waits is refused too. Sending the kept Datasets would have sent their tasks and cells too, and still no handles.
+
+**Test.** `test_moved_on_a_pool.py`
+
+**Cost.** The client reads the headers and coordinates of an array that has a new or remote file, which the machines then read again.
