@@ -423,7 +423,7 @@ def refuse_if_moved(sources: Iterable[Any], files: Files) -> list[_vouched.Seen]
         all_axes = [axis for array in arrays for axis in comparison.axes_under(array)]
         for array in arrays:
             comparison.check(array, all_axes)
-        return comparison.seen
+    return comparison.seen
 
 
 def vouch_for(sources: Iterable[Any]) -> list[_vouched.Seen]:

@@ -44,6 +44,6 @@ def version_of_path(path: str) -> Any:
 def version_of_labels(stored: Coordinate, length: int) -> tuple[Any, ...]:
     """It leaves out later snapshots, and is the same whichever library has read them."""
     cells = np.ravel(stored.cells)[:length]
-    return (hashlib.sha256(cells.astype(cells.dtype.kind + "8")).digest(),
+    return (hashlib.sha256(cells.astype(cells.dtype.kind + "8").tobytes()).digest(),
             *(str(stored.attrs.get(name)).replace("\0", "") for name in ("units", "calendar")),
             *(np.ravel(stored.attrs.get(name, ())).tolist() for name in ("scale_factor", "add_offset")))
