@@ -28,7 +28,7 @@ build_python() {
     gcc,make,libc6-dev,libbz2-dev,libffi-dev,liblzma-dev,libreadline-dev,libsqlite3-dev,libssl-dev,zlib1g-dev
   use_release "$work/apt"
   unpack_source "$builder/source" python3.11 --skip-patches
-  chroot "$builder" sh -ec "cd /source
+  TMPDIR=/tmp chroot "$builder" sh -ec "cd /source
     ./configure --quiet --disable-test-modules OPT='-O1 -DNDEBUG -fwrapv'
     make -s -j ${JOBS:-$(nproc)} && make -s install" >/dev/null
   mv "$builder/usr/local" "$work/python"
