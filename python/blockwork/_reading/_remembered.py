@@ -117,8 +117,21 @@ def _has_same_labels(values: np.ndarray, of_axes: Mapping[_Axis, np.ndarray]) ->
     return set(_keys(values)) == {key for own in of_axes.values() for key in _keys(own)}
 
 
+def _places_of(values: np.ndarray) -> dict[Any, int]:
+    return {key: place for place, key in enumerate(_keys(values))}
+
+
+def _rearranged(ours: Any, of_axes: Mapping[_Axis, np.ndarray]) -> Iterator[_Axis]:
+    """Those whose labels a coordinate remembers in another order, or of which it has picked some that are no dates."""
+    places = _places_of(_all_remembered(ours))
+    for axis, labels in of_axes.items():
+        at = [places[key] for key in _keys(labels) if key in places]
+        if at != sorted(at) or (len(places) == len(at) < len(labels) and not _holds_dates(ours)):
+            yield axis
+
+
 def _held_in_order(values: np.ndarray, of_axes: Mapping[_Axis, np.ndarray]) -> set[_Axis]:
-    places = {key: place for place, key in enumerate(_keys(values))}
+    places = _places_of(values)
     found = {axis: [places.get(key, -1) for key in _keys(own)] for axis, own in of_axes.items()}
     return {axis for axis, at in found.items() if -1 not in at and at == sorted(at)}
 
@@ -233,6 +246,11 @@ def _replaced(axis: _Axis) -> BadInput:
                     f"{OPEN_AGAIN}. (If it is the script that has changed that coordinate, {_KEEP_IT}.)")
 
 
+def _refuse_first(axes: list[_Axis], refuted: set[_Axis]) -> None:
+    for axis in filter(refuted.__contains__, axes):
+        raise _replaced(axis)
+
+
 class _Comparison:
     def __init__(self, files: Files, reader: _reader_process.ReaderProcess) -> None:
         self._files, self._reader = files, reader
@@ -249,6 +267,7 @@ class _Comparison:
         axes = self.axes_under(array)
         for dim in dict.fromkeys(axis.dim for axis in axes):
             along = [axis for axis in axes if axis.dim == dim]
+            self._check_order(along)
             if not (names := self._names_for(array, along)):
                 self._check_by_others(along, all_axes)
                 continue
@@ -261,25 +280,39 @@ class _Comparison:
 
     def _check_by_others(self, axes: list[_Axis], all_axes: list[_Axis]) -> None:
         """For a coordinate that the array has lost, but by which it may have selected or grouped its cells."""
-        leaves, dim = {id(axis.leaf) for axis in axes}, axes[0].dim
-        others = [other for other in self._others_on(dim) if leaves <= set(map(id, _leaves(other.variable._data)))
-                  and dim in self._names_for(other, axes)]
-        if all(self._unproved(other, other[dim], axes, all_axes) for other in others) and any(
-                self._is_contradicted(other, other[dim], axes) for other in others):
-            raise _replaced(axes[0])
+        dim, proved, refuted = axes[0].dim, set[_Axis](), set[_Axis]()
+        for other, shared in self._others_on(axes):
+            if not proved.issuperset(shared) and dim in self._names_for(other, shared):
+                failed = self._unproved(other, other[dim], shared, all_axes)
+                proved |= set(shared).difference(failed)
+                refuted.update(failed if failed and self._is_contradicted(other, other[dim], shared) else ())
+        _refuse_first(axes, refuted - proved)
+
+    def _check_order(self, axes: list[_Axis]) -> None:
+        """The files' labels in another order pass for the script's `sortby`, unless an array that only selects cells
+        has them at other positions."""
+        dim, proved, refuted = axes[0].dim, set[_Axis](), set[_Axis]()
+        others = [(other, shared, next(_decodings(other[dim], shared))) for other, shared in self._others_on(axes)
+                  if dim in self._names_for(other, shared)]
+        rearranged = [list(_rearranged(other[dim], _as_opened(shared, theirs))) for other, shared, theirs in others]
+        for (other, shared, theirs), doubted in zip(others, rearranged) if any(rearranged) else ():
+            if self._only_selects(other) and (view := self._files.selections_in(other)[0]):
+                at_odds = set(_paths_at_odds(view, other[dim], dim, theirs))
+                refuted.update(axis for axis in doubted if axis.path in at_odds)
+                agreeing = _paths_in(view) - at_odds if other[dim].size > 1 else set()
+                proved.update(axis for axis in shared if axis.path in agreeing)
+        _refuse_first(axes, refuted - proved)
 
     def _is_contradicted(self, array: Any, ours: Any, axes: list[_Axis]) -> bool:
         """Of an array that is not proved: whether labels that came from its files, and not from the script, differ."""
-        def differs_as_a_whole(labels: Any) -> bool:
+        def differs_as_a_whole(labels: Any, axes: list[_Axis]) -> bool:
             remembered = _all_remembered(labels)
             return "dtype" in labels.encoding and remembered.size in (_length_of(axes), axes[0].length) and (
                 all(_has_other_epoch(labels, axis.stored) for axis in axes)
                 or not any(_has_same_labels(remembered, _as_opened(axes, one)) for one in _decodings(labels, axes)))
 
-        leaves, dim = {id(axis.leaf) for axis in axes}, axes[0].dim
-        return differs_as_a_whole(ours) or ("dtype" in ours.encoding and self._only_selects(array)) or any(
-            leaves <= set(map(id, _leaves(other.variable._data))) and differs_as_a_whole(other[dim])
-            for other in self._others_on(dim))
+        return differs_as_a_whole(ours, axes) or ("dtype" in ours.encoding and self._only_selects(array)) or any(
+            differs_as_a_whole(other[axes[0].dim], shared) for other, shared in self._others_on(axes))
 
     def _only_selects(self, array: Any) -> bool:
         """As opposed to repeating cells, or to joining parts of one file as `roll` does, which may leave the labels."""
@@ -298,17 +331,15 @@ class _Comparison:
         if not doubted and (not are_dates or ours.size >= _length_of(axes)):
             return doubted
         proved, refuted = set(axes).difference(doubted), set[_Axis]()
-        for other in self._others_on(dim):
-            leaves = set(map(id, _leaves(other.variable._data)))
-            if shared := [axis for axis in axes if id(axis.leaf) in leaves]:
-                # So does a lag. If the script still has all the dates as they were opened, then those decide.
-                is_whole = other[dim].size == _length_of(shared)
-                if is_whole or not proved.issuperset(shared):
-                    failed = self._doubted(other, other[dim], shared, is_strict=True)
-                    if is_whole and not failed and len(shared) == len(axes):
-                        return []
-                    proved |= set(shared).difference(failed)
-                    refuted |= set(failed if is_whole else ())
+        for other, shared in self._others_on(axes):
+            # So does a lag. If the script still has all the dates as they were opened, then those decide.
+            is_whole = other[dim].size == _length_of(shared)
+            if is_whole or not proved.issuperset(shared):
+                failed = self._doubted(other, other[dim], shared, is_strict=True)
+                if is_whole and not failed and len(shared) == len(axes):
+                    return []
+                proved |= set(shared).difference(failed)
+                refuted |= set(failed if is_whole else ())
         return [axis for axis in dict.fromkeys([*doubted, *axes]) if axis not in proved or axis in refuted]
 
     def _axes_of(self, leaf: Any) -> list[_Axis]:
@@ -371,15 +402,22 @@ class _Comparison:
         return [name for name in names if (ours := array[name]).ndim <= 1 and _holds_dates(ours) == are_dates and (
             are_dates or ("dtype" in ours.encoding and not is_foreign(ours.encoding.get("source"))))]
 
-    @staticmethod
-    def _others_on(dim: str) -> Iterator[Any]:
-        """The script's arrays that have this coordinate as it was read from some file."""
+    @functools.cached_property
+    def _kept(self) -> list[Any]:
+        """All of the script's DataArrays and Datasets."""
         import xarray
 
-        for other in gc.get_referrers(xarray.DataArray, xarray.Dataset):  # each instance refers to its class
-            if type(other) in (xarray.DataArray, xarray.Dataset) and hasattr(other, "_indexes"):
-                if dim in other.coords and "dtype" in other[dim].encoding:
-                    yield from (one for one in _arrays_in(other) if dim in one.coords)
+        return [one for one in gc.get_referrers(xarray.DataArray, xarray.Dataset)  # each instance refers to its class
+                if type(one) in (xarray.DataArray, xarray.Dataset) and hasattr(one, "_indexes")]
+
+    def _others_on(self, axes: list[_Axis]) -> Iterator[tuple[Any, list[_Axis]]]:
+        """The script's arrays that have this coordinate as it was read from some file, with their share of the axes."""
+        dim = axes[0].dim
+        for kept in (one for one in self._kept if dim in one.coords and "dtype" in one[dim].encoding):
+            for other in (one for one in _arrays_in(kept) if dim in one.coords):
+                leaves = set(map(id, _leaves(other.variable._data)))
+                if shared := [axis for axis in axes if id(axis.leaf) in leaves]:
+                    yield other, shared
 
     def _doubted(self, array: Any, ours: Any, axes: list[_Axis], is_strict: bool) -> list[_Axis]:
         """Those that the coordinate `ours` of an array does not show to be as they were opened."""
