@@ -1,5 +1,7 @@
 """A Dataset that the script has kept shows that its store was rewritten, whatever formula the call is given."""
 
+import os
+
 import numpy as np
 import pandas as pd
 import pytest
@@ -42,3 +44,38 @@ def test_the_same_labels_in_another_order(derive, chunks, dim):
 @pytest.mark.parametrize("prepare", [lambda sea: sea.sel(lat=[40, 60]), lambda sea: sea.sel(lat=slice(50, 0))])
 def test_a_box_of_the_dataset_shows_that_too(prepare):
     right_and_then_refused(lambda sea: sea.u * 2, prepare, {}, currents().sortby("lat"))
+
+
+def run_of(first):
+    dates = pd.date_range(first, periods=5)
+    return xr.Dataset({"u": (("step", "x"), np.outer(dates.day, np.ones(4)))},
+                      {"time": dates[0], "valid_time": ("step", dates)})
+
+
+def publish(run, path):
+    run.to_zarr(path, mode="w") if path.endswith(".zarr") else (run.to_netcdf("new.nc"), os.replace("new.nc", path))
+
+
+@pytest.mark.parametrize("path", ["run.zarr", "run.nc"])
+@pytest.mark.parametrize("name", ["time", "valid_time"])
+@pytest.mark.parametrize("derive", [lambda u: u, lambda u: u[2:], lambda u: u.chunk()[2:].mean("step")])
+def test_dates_that_are_no_dimension_are_compared_once_they_are_loaded(derive, name, path):
+    publish(run_of("2021-01-04"), path)
+    with xr.open_dataset(path) as run:
+        run[name].values
+    xr.testing.assert_equal(bw.compute(derive(run.u), processes=1), derive(run_of("2021-01-04").u))
+    xr.backends.file_manager.FILE_CACHE.clear()  # as if xarray had too many open
+    publish(run_of("2021-01-05"), path)
+    with pytest.raises(bw.BadInput, match="was replaced.*time'"):
+        bw.compute(derive(run.u), processes=1)
+
+
+def test_but_they_may_be_those_of_another_store():
+    for day in 4, 9:
+        run_of(f"2021-01-0{day}").to_zarr(f"{day}.zarr")
+    first, second = (xr.open_zarr(f"{day}.zarr") for day in (4, 9))
+    first.time.load(), first.valid_time.load(), second.valid_time.load()
+    for derived in (xr.concat([first, second], "step", coords="minimal", compat="override").u,
+                    first.u - second.u.reset_coords(drop=True),
+                    second.u.assign_coords(time=first.time).drop_encoding()):
+        xr.testing.assert_equal(bw.compute(derived, processes=1), derived)

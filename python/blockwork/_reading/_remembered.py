@@ -58,6 +58,13 @@ def _holds_dates(coordinate: Any) -> bool:
         coordinate.dtype.kind == "M" or (coordinate.dtype.kind == "O" and hasattr(coordinate, "dt"))))
 
 
+def _loaded_dates(source: Any) -> dict[str, Any]:
+    """Its coordinates of dates that were read from a file or store, without those known to be a dimension's there."""
+    return {name: ours for name, one in source.coords.variables.items()
+            if one.ndim <= 1 and one._in_memory and one.encoding.keys() & {"source", "preferred_chunks"}
+            and name not in one.encoding.get("preferred_chunks", ()) and _holds_dates(ours := source[name])}
+
+
 def _decoded_like(ours: Any, stored: Coordinate, time_unit: str) -> np.ndarray:
     import xarray
 
@@ -241,14 +248,18 @@ def _unsliced(axes: list[_Axis], held: set[_Axis], slices: Iterable[tuple[list[V
                   key=lambda axis: axis.path not in refuted)  # the message names the first
 
 
-def _replaced(axis: _Axis) -> BadInput:
-    return BadInput(f"{axis.path} was replaced after xarray had opened it, as its coordinate {axis.dim!r} shows: "
-                    f"{OPEN_AGAIN}. (If it is the script that has changed that coordinate, {_KEEP_IT}.)")
+def _is_foreign(ours: Any, paths: Iterable[str]) -> bool:
+    return isinstance(source := ours.encoding.get("source"), str) and os.path.exists(source) and source not in paths
+
+
+def _replaced(path: str, name: str, remedy: str = _KEEP_IT) -> BadInput:
+    return BadInput(f"{path} was replaced after xarray had opened it, as its coordinate {name!r} shows: "
+                    f"{OPEN_AGAIN}. (If it is the script that has changed that coordinate, {remedy}.)")
 
 
 def _refuse_first(axes: list[_Axis], refuted: set[_Axis]) -> None:
     for axis in filter(refuted.__contains__, axes):
-        raise _replaced(axis)
+        raise _replaced(axis.path, axis.dim)
 
 
 class _Comparison:
@@ -256,6 +267,7 @@ class _Comparison:
         self._files, self._reader = files, reader
         self._axes: dict[int, list[_Axis]] = {}  # by the ids of xarray's arrays in files
         self._stored: dict[tuple[str, str], Coordinate | None] = {}  # by the file or store, and the dimension
+        self._young: dict[int, str] = {}  # the paths of those that may have changed since the opening
         self._is_old = functools.cache(_age.is_old)
         self._open_store = functools.cache(lambda path: _engine.Dataset([path]).files()[0])
         self.seen: list[_vouched.Seen] = []
@@ -265,6 +277,7 @@ class _Comparison:
 
     def check(self, array: Any, all_axes: list[_Axis]) -> None:
         axes = self.axes_under(array)
+        self._check_other_dates(array)
         for dim in dict.fromkeys(axis.dim for axis in axes):
             along = [axis for axis in axes if axis.dim == dim]
             self._check_order(along)
@@ -274,9 +287,32 @@ class _Comparison:
             if not all(outcomes := [self._unproved(array, array[name], along, all_axes) for name in names]):
                 continue
             if self._is_contradicted(array, array[names[0]], along):
-                raise _replaced(outcomes[0][0])
+                raise _replaced(outcomes[0][0].path, dim)
             raise BadInput(f"the script has changed or regrouped the coordinate {dim!r}, so nothing shows whether "
                            f"{outcomes[0][0].path} was replaced after xarray had opened it: {_KEEP_IT}")
+
+    def _check_other_dates(self, array: Any) -> None:
+        """Such as the `valid_time` of a forecast's steps, which xarray remembers once it has loaded them."""
+        young = set(map(id, _leaves(array.variable._data))) & self._young.keys()
+        proved, refuted = set[tuple[str, str]](), set[tuple[str, str]]()
+        for other in (one for kept in (self._kept if young else ()) if _loaded_dates(kept) for one in _arrays_in(kept)):
+            leaves = _leaves(other.variable._data)
+            for name, ours in _loaded_dates(other).items() if young.issuperset(map(id, leaves)) else ():
+                axes = self._holders_of(ours, leaves)
+                own = set(_keys(ours.values)) if axes else set()
+                stored = [{key for one in theirs.values() for key in _keys(one)} for theirs in _decodings(ours, axes)]
+                if own in stored or not any(map(own.issubset, stored)):  # A part may be in the next forecast too.
+                    (proved if own in stored else refuted).update((axis.path, name) for axis in axes)
+        for path, name in sorted(refuted - proved):
+            raise _replaced(path, name, "call .drop_encoding() as you do so")
+
+    def _holders_of(self, ours: Any, leaves: list[Any]) -> list[_Axis]:
+        """What their files have under the name of that coordinate, unless it is a dimension or from another file."""
+        paths = [self._young[id(leaf)] for leaf in leaves]
+        if _is_foreign(ours, paths) or any(ours.name in self._files.dims_of(leaf) for leaf in leaves):
+            return []
+        return [_Axis(leaf, path, (), ours.name, stored._replace(cells=np.ravel(stored.cells)))
+                for leaf, path in zip(leaves, paths) if (stored := self._stored_beside(leaf, path, ours.name))]
 
     def _check_by_others(self, axes: list[_Axis], all_axes: list[_Axis]) -> None:
         """For a coordinate that the array has lost, but by which it may have selected or grouped its cells."""
@@ -351,21 +387,27 @@ class _Comparison:
             if not path or is_unchanged_result(leaf) or (
                     not is_zarr and (self._is_as_opened(leaf, path) or self._files.has_etag_as_opened(leaf))):
                 return axes
-            dims, place = self._files.dims_of(leaf), os.path.dirname(path) if is_zarr else path
+            if not self._is_old(path):
+                self._young[id(leaf)] = path
+            dims = self._files.dims_of(leaf)
             for dim in dims:
-                if is_zarr and self._is_as_opened(leaf, f"{place}/{dim}", beside=path):
+                if is_zarr and self._is_as_opened(leaf, f"{os.path.dirname(path)}/{dim}", beside=path):
                     continue
-                key = (place, dim) if is_zarr or path_of(leaf) else (f"{place} {id(leaf.datastore)}", dim)
-                if key not in self._stored:
-                    self._stored[key] = (self._files.coordinate(leaf, dim, self._open_store)
-                                         or self._read_by_library(leaf, path, dim))
-                if not (stored := self._stored[key]):
+                if not (stored := self._stored_beside(leaf, path, dim)):
                     continue
                 axis = _Axis(leaf, path, dims, dim, stored)
                 if not self._is_vouched_for(leaf, dim, _vouched.version_of_labels(stored, axis.length), path) and not (
                         self._files.is_inspected(leaf) and _handle_remembers(leaf, dim, stored)):
                     axes.append(axis)
         return self._axes[id(leaf)]
+
+    def _stored_beside(self, leaf: Any, path: str, name: str) -> Coordinate | None:
+        place = (os.path.dirname(path) if type(leaf).__name__ == "ZarrArrayWrapper" else
+                 path if path_of(leaf) else f"{path} {id(leaf.datastore)}")
+        if (place, name) not in self._stored:
+            self._stored[place, name] = (self._files.coordinate(leaf, name, self._open_store)
+                                         or self._read_by_library(leaf, path, name))
+        return self._stored[place, name]
 
     def _is_as_opened(self, leaf: Any, path: str, beside: str | None = None) -> bool:
         """By the age of a file, or of a Zarr coordinate and the array that it lies `beside`."""
@@ -392,15 +434,12 @@ class _Comparison:
     def _names_for(array: Any, axes: list[_Axis]) -> list[Any]:
         """The coordinates of which one should be that of these axes. Dates always count, but any other that the script
         has computed or has taken from another file is its own statement, and no memory of this one."""
-        def is_foreign(source: Any) -> bool:
-            return isinstance(source, str) and os.path.exists(source) and all(source != axis.path for axis in axes)
-
         dim, dims, are_dates = axes[0].dim, axes[0].dims, _holds_dates(axes[0].stored)
         may_be_renamed = are_dates or len(dims) == array.ndim
         names = [dim] if dim in array.coords else [
             name for name in array.dims if may_be_renamed and name in array.coords and name not in dims]
         return [name for name in names if (ours := array[name]).ndim <= 1 and _holds_dates(ours) == are_dates and (
-            are_dates or ("dtype" in ours.encoding and not is_foreign(ours.encoding.get("source"))))]
+            are_dates or ("dtype" in ours.encoding and not _is_foreign(ours, (axis.path for axis in axes))))]
 
     @functools.cached_property
     def _kept(self) -> list[Any]:
