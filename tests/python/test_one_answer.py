@@ -366,6 +366,10 @@ SERIES = {
         views = [full.T[::2, ::2], full[:, 3:, :7], full[::-1, :, ::-3], np.broadcast_to(full[:1, ::2], (9, 25, 60))]
         print(gathered(lambda: [(one.sum(), one.sum(0)[1, 1], one.sum(2)[1, 1], one.ravel("K")[1]) for one in views]))
     """,
+    "sliding windows": """
+        windows = np.lib.stride_tricks.sliding_window_view(np.random.default_rng(1).random(1000, "f4"), 365)
+        print(gathered(lambda: windows.mean(-1)[:20].tolist()))
+    """,
     "an attribute of a table": """
         import pandas
         (table := pandas.DataFrame({"depth": [1]})).limit = 5

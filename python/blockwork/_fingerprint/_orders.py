@@ -168,7 +168,7 @@ def _call_in(task: Any) -> tuple[Any, Iterable[Any], dict[str, Any]]:
     """The function, arguments and keywords of a task of Dask. xarray's `map_blocks` puts a wrapper before them."""
     if type(task) is tuple:
         is_wrapped = [type(one) for one in task[2:4]] == [list, dict]
-        return task[1:4] if is_wrapped else (task and task[0], task[1:], {})
+        return (task[1], task[2], task[3]) if is_wrapped else (task and task[0], task[1:], {})
     return (task.func, task.args, task.kwargs) if type(task).__name__ == "Task" else (None, (), {})
 
 

@@ -56,13 +56,12 @@ def _is_stale(dispatcher: Any, compiled: Any) -> bool:
     """Code in object mode looks its variables up as it runs. Code from Numba's cache on disk cannot be listed."""
     if compiled.objectmode or isinstance(compiled.type_annotation, str):
         return False
-    own, new_lines = _lines(compiled), None
-    for _ in range(2):  # A line that only one compilation has is a matter of chance.
-        fresh = _compiled_again(dispatcher, compiled.signature)
-        found = _lines(fresh or compiled) - own
-        if not (new_lines := found if new_lines is None else found & new_lines):
-            return False
-    return True
+
+    def new_lines() -> collections.Counter[str]:
+        return _lines(_compiled_again(dispatcher, compiled.signature) or compiled) - _lines(compiled)
+
+    # A line that only one compilation has is a matter of chance.
+    return bool((found := new_lines()) and found & new_lines())
 
 
 def refuse_stale_functions(values: Iterable[Any]) -> None:
