@@ -68,8 +68,9 @@ bool LedgerClient::refresh(Clock::duration timeout, const GivesUp& gives_up) {
     try {
       latest_.record = decode_record(entry->record);
     } catch (const Malformed& damage) {
-      throw JobFailed(std::string("the ledger's record cannot be read: ") + damage.what() +
-                      ". If another version of Blockwork wrote it, only that can resume its job");
+      throw UnreadableRecord(
+          std::string("the ledger's record cannot be read: ") + damage.what() +
+          ". If another version of Blockwork wrote it, only that can resume its job");
     }
     latest_.record->version = entry->version;
   }

@@ -7,6 +7,11 @@
 
 namespace bw {
 
+// It is damaged, or of another version.
+struct UnreadableRecord : JobFailed {
+  using JobFailed::JobFailed;
+};
+
 // What the ledger held at one moment.
 struct LedgerReading {
   std::optional<Record> record;  // nothing before the first

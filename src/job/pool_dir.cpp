@@ -13,10 +13,17 @@ namespace {
 
 constexpr std::string_view name_of_secret = "pool-secret";
 constexpr std::string_view name_of_seat_locks = "seat-locks";
+constexpr std::string_view name_of_format = "format";
 
 Bytes bytes_of(const JobRequest& request) {
   return to_bytes(static_cast<const Program&>(request), request.server_key, request.machines,
                   request.serial, request.object_server, request.umask);
+}
+
+// It changes with the fields of what a client gives a machine, and of what that gives a program.
+std::string own_format() {
+  const Handover handover{.node = NodeOptions(), .pool = PoolPlace(), .ticket = Ticket()};
+  return fmt::format("{:016x}", digest_of(to_bytes(bytes_of({}), handover.text())));
 }
 
 // A `count` of zero stands for all bytes from `first` on.
@@ -52,7 +59,23 @@ PoolDir PoolDir::make(const fs::path& path) {
   }
   for (const char* folder : {"session", "seats", "requests", "publishers", "jobs"})
     storage::claim_directory(path / folder);
-  return PoolDir(path);
+  PoolDir pool(path);
+  if (read_file(path / name_of_format) == own_format()) return pool;
+  const std::unique_ptr<Registers> registers = pool.seat_registers();
+  session::Roster roster(*registers);
+  roster.refresh();
+  // Another command of this version may have written the file since, and started its machines.
+  if (!roster.present().empty()) pool.check_format();
+  replace_file(path / name_of_format, own_format(), Durable::yes);
+  return pool;
+}
+
+void PoolDir::check_format() const {
+  if (read_file(path_ / name_of_format) == own_format()) return;
+  throw BadInput(
+      fmt::format("the pool in {} has machines of another version of Blockwork; stop them and "
+                  "start it with this one, or start a pool in another directory",
+                  path_.string()));
 }
 
 bool PoolDir::is_at(const fs::path& path) {
@@ -114,6 +137,7 @@ Resources PoolDir::resources() const {
     throw BadInput(
         fmt::format("the pool in {} has no machines; {}", path_.string(), how_to_start()));
   }
+  check_format();
   const session::Seat& first = roster.seats()[present.front()];
   Resources least{static_cast<int>(present.size()), first.workers, first.memory_bytes};
   for (const int number : present) {

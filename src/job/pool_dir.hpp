@@ -4,6 +4,7 @@
 // it is used if another account could have written there. So only its owner can submit a job.
 //
 //   pool-secret   for the connections between the machines
+//   format        tells the versions of Blockwork apart that cannot share a pool
 //   session/      the registers of protocol/session/job_log.hpp
 //   seats/        those of protocol/session/roster.hpp
 //   seat-locks    empty; each machine locks the byte that has the number of its seat
@@ -53,7 +54,7 @@ class PoolDir {
   storage::File hold_seat(int seat) const;
   bool is_held(std::optional<int> seat = std::nullopt) const;  // by default, whether any is
   // Of the machines that are present, or else of those that have stalled. Throws BadInput if there
-  // are none.
+  // are none, or if they are of another version.
   Resources resources() const;
   std::string how_to_start() const;
 
@@ -66,6 +67,7 @@ class PoolDir {
   bool is_awaited(Hash request) const;
 
  private:
+  void check_format() const;
   fs::path file_of(Hash request) const;
 
   fs::path path_;

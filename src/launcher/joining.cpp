@@ -1,5 +1,6 @@
 #include "launcher/joining.hpp"
 
+#include "job/ledger_client.hpp"
 #include "runtime/machine/greeter.hpp"
 #include "status/status.hpp"
 #include "storage/ledger/blocking_ledger.hpp"
@@ -59,12 +60,24 @@ void ask_once(const NodeOptions& node) {
   if (!greeting) say("none of --peers answers, so this machine asks the ledger");
 }
 
+// Two versions may have one kind of ledger, and differ in the record that it holds.
+void check_record(const LedgerPlace& place) {
+  LedgerClient ledger(place);
+  try {
+    ledger.refresh();
+  } catch (const UnreadableRecord& error) {
+    throw BadInput(error.what());
+  }
+  is_ledger_version_known = true;
+}
+
 }  // namespace
 
 void check_ledger_version(const NodeOptions& node) {
-  if (is_ledger_version_known || node.ledger.endpoints.empty()) return;
+  if (is_ledger_version_known) return;
   ask_once(node);
   if (greeting) return;
+  if (node.ledger.endpoints.empty()) return check_record(node.ledger);
   const std::optional<bool> is_earlier = node.ledger.is_in_object_store()
                                              ? storage::is_earlier_object_ledger(node.ledger)
                                              : storage::is_earlier_etcd_ledger(node.ledger);
@@ -73,7 +86,7 @@ void check_ledger_version(const NodeOptions& node) {
                    " was written by an earlier version of Blockwork, and only that can resume its "
                    "job; for a new job, use another --job");
   }
-  is_ledger_version_known = is_earlier.has_value();
+  if (is_earlier.has_value()) check_record(node.ledger);
 }
 
 Bytes agree_on(const NodeOptions& node, const Bytes& topic,

@@ -8,8 +8,8 @@
 
 namespace bw {
 
-// Throws BadInput if an earlier version of Blockwork has written this ledger in etcd or an object
-// store. It asks nothing once it knows, or if a peer answers. check_ledger covers a directory.
+// Throws BadInput if another version of Blockwork has written this ledger or its record. It asks
+// nothing once it knows, or if a peer answers.
 void check_ledger_version(const NodeOptions& node);
 
 // Returns what a peer has for `topic`. If there is none, it returns what `agree` does, and offers
