@@ -10,7 +10,7 @@ A script writes a namelist for each member of an ensemble, runs a job whose call
 
 | option | what speaks against it |
 | --- | --- |
-| Compute every finished job of the analyst's code again | It is sound, but breaks promises 79 and 186 for every script |
+| Compute every finished job of the analyst's code again | We tried it. It breaks promises 79 and 186 for every script, and an unfinished job's commit is still confused |
 | Count the equal jobs when the resumed script ends | It has used the wrong results by then. And two jobs of three look the same, whichever is missing |
 | Put the working directory into the fingerprint | We did at first. It misses the namelist, and [refuses for good](bugs/a-script-that-enters-a-new-folder-is-not-resumed.md) a script with a new folder in each run |
 | Compare all variables of the calling functions, or their arguments | Times and lists of results so far differ in every resume, so nothing would be used again |
@@ -25,4 +25,9 @@ A job's call site is the lines of the analyst's code from which it is launched, 
 
 The count of `enumerate` is left out, since it begins anew when a script lists only what is left to do. So are the random names of temporary folders, and what `leave_out_of_fingerprint` names.
 
-Separate machines must all decide alike, and have only the fingerprint for that. Under Slurm it covers the lines and variables if the script has entered another folder, where it covered that folder's name before.
+Under `map`, an executor or `while True` no loop has a variable, so the arguments of the called function stand in. Lists and objects among them are left out, since they may hold the results so far. A loop over `range(len(left))` also counts by that length.
+
+## On separate machines
+
+They must all decide alike, so a job from another call site cannot become a new one there. At first the fingerprint covered the call site under Slurm, and other nodes had none. That [lost the folder](bugs/a-resume-under-slurm-gives-a-member-the-result-of-another-folder.md), and no word could overrule a harmless difference.
+Now each machine notes its call site in the shared directory. A resume takes the earlier job that has its call site, and is refused if the job in its place has saved work from another. Machines of one launch may differ, as when each enters a folder of its own.

@@ -2,20 +2,23 @@
 
 Group: identity. Kind: wrong answer. Rank: 3. State: open.
 
-**Found by.** Listing the exceptions to the promises.
+**Found by.** Listing the exceptions to the promises. Independent checks found more loops that show it.
 
-**How it showed.** A loop writes an undeclared file for each job, whose callbacks read it. If a resume with `--unchanged` skips the first job without making it, the second is given its result. So it is with values that callbacks in C++ capture, and on separate machines with a variable of the environment or, unless Slurm runs them, the working directory.
+**How it showed.** A loop writes an undeclared file for each job, whose callbacks read it. If a resume with `--unchanged` skips the first job without making it, the second is given its result. So it is with values that callbacks in C++ capture.
 
 **Cause.** A program that skips a job without making it looks exactly like one that comes to that job again.
 
-**Attempts.** It is fixed for a Python script on one host whose jobs differ in a line, a loop's variable or the working directory, by [their call sites](../call-sites.md).
-It remains for `map(run, members)`, for a loop that pops its members inside `while True`, for C++, and on separate machines.
+**Attempts.** It is fixed for a Python script whose jobs differ in a line, a loop's variable, the working directory or a variable of the environment, by [their call sites](../call-sites.md). That holds on one host, and [on separate machines](a-resume-under-slurm-gives-a-member-the-result-of-another-folder.md). It covers `map`, an executor, `range(len(left))`, a deque, and a function that `while True` calls.
+It remains for C++, and for a loop whose head does not show its turn, such as `while is_any_left():`.
+
+We also tried giving no saved result to a job that is not closed, on one host. That mends the test below. But every finished job of the analyst's code is then computed again in each resume, which four tests of promise 186 caught.
+And it closes only a part. An unfinished job's commit still went to another job, so commits would have to be dropped too, and no such job could ever be resumed. A self-contained job in C++ would still be confused by what it captures.
 
 **Why no fix covers all.** Take two resumes of one stopped program. In one it comes to its first job again, and in the other it skips that and comes to its second. If the two jobs differ only in a file that a callback will open, or in the bytes behind a captured pointer, then both resumes make the same calls to Blockwork.
-Promise 186 asks for the saved result in the first case, and promise 6 forbids it in the second. To tell them apart, Blockwork would have to run the callbacks, or watch what they read.
+Promises 181 and 186 ask for the saved work in the first case, and promise 6 forbids it in the second. To tell them apart, Blockwork would have to run the callbacks, or watch what they read.
 
 **To avoid it.** Make each `Job` before skipping it, or tell them apart with `add_to_fingerprint`.
 
-**Test.** `test_skipped_jobs.py`. Its `test_so_does_one_that_is_launched_from_no_loop_of_the_script` is expected to fail.
+**Test.** `test_skipped_jobs.py` and `test_skipped_jobs_on_nodes.py`. The first has `test_so_does_one_whose_loop_does_not_show_its_turn`, which is expected to fail.
 
 **Cost.** A script's source is parsed once, and the variables of the loops around each job of its own code are hashed.
