@@ -21,7 +21,7 @@ The client sends a digest of every variable, and the small, plain values themsel
 All values travel in one pickle, so two names for one list stay that. The state includes the attributes of classes, and the defaults, closures and caches of functions.
 
 A value that cannot be pickled or loaded, or has over 256 MB, is replaced by an object that refuses the job when it is used. So an open log beside a changed setting refuses nothing.
-If all that a module lacks is a handle that is still `None`, it is left as it was imported, and opens its own.
+If all that the modules lack are handles that are still `None`, they are left as they were imported, and open their own.
 
 ## What it costs
 

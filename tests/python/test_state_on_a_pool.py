@@ -141,6 +141,13 @@ SENT = {
 # The module, the script, what that prints on a pool, and a part of the refusal that follows.
 REFUSED = {
     "a handle beside a setting": (HANDLE, "sea.density()\nsea.BASE = 1025\nshow(hidden)", "", "`sea.handle`"),
+    "a handle in a default, which a flag guards": ("""
+        import flags, threading
+        def density(handles=[]):
+            if not flags.is_loaded:
+                flags.is_loaded, handles[:] = True, [threading.Lock()]
+            return len(handles)
+    """, "sea.density()\nshow(hidden)", "", "`sea.density.__defaults__`"),
     "the type of a set that is walked": (
         "", "names = set('abcdefghijklmnop')\nshow(lambda: type(names) is set and list(names))", "", "`names`"),
     "a copy of a set that is walked": (

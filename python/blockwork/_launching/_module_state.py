@@ -58,6 +58,13 @@ class Unsent:
     __array__ = __bool__ = __call__ = __enter__ = __getitem__ = __iter__ = __len__ = __setitem__ = _refuse
 
 
+def _in_place_of(own: Any, place: Place) -> Any:
+    unsent = Unsent(place)
+    if place[-1] == "__defaults__":
+        return (unsent,) * len(own) if type(own) is tuple else ()
+    return dict.fromkeys(own if type(own) is dict else (), unsent) if place[-1] == "__kwdefaults__" else unsent
+
+
 def _is_setting(value: Any) -> bool:
     found, count = [value], 0
     for one in found:  # which grows
@@ -173,11 +180,10 @@ class ModuleState:
         differences = self._differences()
         if lacking := differences.keys() - self._values.keys() - self._unsent:
             raise LacksState("the machines have asked for the state of your modules", lacking)
-        # If all that a module lacks is a handle that it has not opened yet, it is whole as it is. So is a function's
-        # own cache.
-        changed = {place[0] for place, (_, own) in differences.items() if place in self._values or not _is_unset(own)}
-        for place, (holder, _) in differences.items():
+        if not any(place in self._values or not _is_unset(own) for place, (_, own) in differences.items()):
+            return  # All that the modules lack are handles that they have not opened yet.
+        for place, (holder, own) in differences.items():
             if place in self._values:
                 _assign(holder, place[-1], self._values[place])
-            elif place[0] in changed and isinstance(holder, (ModuleType, type)) and place[-1] not in left_out:
-                _assign(holder, place[-1], Unsent(place))
+            elif place[-1] != _ENTRIES and place[-1] not in left_out:
+                _assign(holder, place[-1], _in_place_of(own, place))
