@@ -125,9 +125,10 @@ std::string instance_mark(std::uint64_t number) { return fmt::format("instance-{
 
 // A job writes over files with these names, so they must not be there when it starts.
 bool is_reserved(const std::string& name) {
-  static const std::set<std::string> names = {
-      "secret",        "ledger",      "etcd",         "last-record", "shown-record",
-      "last-delivery", "noted-input", "noted-drafts", "noted-basis", from_start_mark};
+  static const std::set<std::string> names = {"secret",         "ledger",       "etcd",
+                                              "last-record",    "shown-record", "last-delivery",
+                                              "noted-input",    "noted-drafts", "noted-basis",
+                                              "noted-findings", from_start_mark};
   return names.contains(name) || is_local_store(name);
 }
 
@@ -271,6 +272,10 @@ bool JobDir::in_use() const {
   struct flock lock = whole_file();
   if (fcntl(file.fd(), F_OFD_GETLK, &lock) == 0) return lock.l_type != F_UNLCK;
   return storage::Lease::is_held_here(path_ / "lock");
+}
+
+bool JobDir::in_use_on_any_host() const {
+  return in_use() || storage::Lease::is_held_elsewhere(path_ / "lock");
 }
 
 bool JobDir::holds_job() const {
