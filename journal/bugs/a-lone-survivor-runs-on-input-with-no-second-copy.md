@@ -22,6 +22,6 @@ And if the one copy is damaged during the wait, the blocks are saved again from 
 **Test.** `test_node.py::test_a_lone_survivor_runs_no_round_on_unsaved_input`, `test_several_jobs.py::test_after_a_death_between_two_jobs_only_one_off_input_waits_for_a_store` and `Joining.ALoneSurvivorSavesItsInputAndWaitsForASecondMachine`.
 In every seed, `pauses.cpp` now checks that no round runs on such input before two machines have it.
 
-**Review.** An independent check found that a pool of two now paused without end, with advice to resume that no pool's client can follow. A pool's last machine therefore saves the input and goes on, as a pool of one does. `test_pool_survivor.py` shows that.
+**Review.** An independent check found that a pool of two now paused without end, with advice to resume that no pool's client can follow. We let a pool's last machine go on, and [took that back](a-pools-last-machine-runs-on-the-only-copy-of-its-input.md) for better advice.
 
 **Cost.** A job of two machines that loses one before such input is saved waits until another is started. So does the next job of a script that is down to one machine, unless its input is re-readable.

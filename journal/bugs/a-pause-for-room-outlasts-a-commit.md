@@ -1,16 +1,15 @@
-# A sliding job on one machine may still say that it waits for room after it has committed again
+# A job may still say that it waits for room after it has gone on
 
-Group: progress. Kind: failed check. Rank: 4. State: open.
+Group: progress. Kind: failed check. Rank: 4. State: fixed.
 
-**Found by.** The simulator's seeds 75945701279 and 65945701279.
+**Found by.** The simulator's seeds 75945701279, 65945701279 and 259304575.
 
 **How it showed.** The only machine's disk was full for ten seconds, and the job paused. Room was made, and it committed a second later. After 19 more seconds the status still said that the machine had no room for its blocks.
 
-**Cause.** It is not established. The trace shows no callback after 11.2 s, so a worker whose spill had failed is probably in a long one, and cannot report that there is room again.
-The first seed passes at eb6553ec, but takes another course there from its first second on.
+**Cause.** A worker that could spill again went straight on to its next callback, and reported only after that. This one took 25 s.
 
-**Attempts.** None yet.
+**Fix.** After an error that it has reported, a worker's blocks wait for one more tick, in which it reports the end of it.
 
-**To avoid it.** No way is known.
+**Test.** `DiskTrouble.APauseForRoomEndsBeforeTheNextCallback`.
 
-**Test.** `OpenSeed.APauseForRoomEndsWithTheNextCommit`, which is expected to fail.
+**Cost.** 25 ms at the end of such a pause.

@@ -8,9 +8,9 @@ Group: progress. Kind: hang. Rank: 2. State: fixed.
 
 **Cause.** The job was told of two machines, and does not load what it could not save twice.
 
-**Fix.** A pool's job begins alone once no machine has arrived for 10 s, as a pool of one does at once.
-At first its client cancelled it and sent it again. A second check showed that this still hung if the client had died, if only the machine's program had, or if the machines had been replaced meanwhile. That mechanism is gone.
+**Fix.** After 10 s its client says why the job waits, and that a machine can be added, or the job be sent again.
+At first its client cancelled it and sent it again. A second check showed that this still hung if the client had died, if only the machine's program had, or if the machines had been replaced meanwhile. Then it began alone after 10 s, which [broke promise 29](a-pools-last-machine-runs-on-the-only-copy-of-its-input.md). Both mechanisms are gone.
 
-**Test.** `Joining.APoolsJobBeginsAloneIfItsSecondMachineDoesNotCome`, and `test_pool_clients.py::test_a_job_does_not_wait_for_a_machine_that_had_died_unnoticed_before_it`.
+**Test.** `test_pool_survivor.py::test_a_job_that_counted_on_a_machine_which_had_died_unnoticed_can_be_sent_again`.
 
-**Cost.** If a second machine is only over 10 s late, the job has one copy until it comes.
+**Cost.** The job needs a person.

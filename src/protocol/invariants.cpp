@@ -36,17 +36,17 @@ bool begins_lineage_from_one_commit(const Record& before, const Record& next) {
   return next.view != before.view && next.view->rolled_back == next.view->epoch &&
          (!next.commit || is_same(next.commit, before.lasting) ||
           before.set_aside.find(next.commit->generation) ||
-          is_same(next.commit, before.set_aside.lasting));
+          before.set_aside.find_lasting(next.commit->generation));
 }
 
 bool sets_aside_only_what_is_ahead(const Record& before, const Record& next) {
   const auto is_ahead = [&](const std::shared_ptr<const Commit>& aside) {
-    return !aside || !next.commit || next.commit->round < aside->round;
+    return !next.commit || next.commit->round < aside->round;
   };
-  if (next.set_aside.empty()) return !next.set_aside.lasting;
+  if (next.set_aside.empty()) return next.set_aside.lasting.empty();
   return next.launch == before.launch && std::ranges::all_of(next.set_aside.commits, is_ahead) &&
          std::ranges::is_sorted(next.set_aside.commits, std::greater(), &Commit::round) &&
-         is_ahead(next.set_aside.lasting);
+         std::ranges::all_of(next.set_aside.lasting, is_ahead);
 }
 
 // The plan state counts as one more block.
@@ -81,7 +81,8 @@ bool lasting_commit_is_of_this_history(const Record& record) {
 // The sweeper relies on this: see lasting/sweeper.hpp.
 bool copies_follow_each_other(const Record& before, const Record& next) {
   if (!next.lasting || next.lasting == before.lasting) return true;
-  if (next.lasting == before.set_aside.lasting) return is_same(next.commit, next.lasting);
+  if (next.lasting == before.set_aside.find_lasting(next.lasting->generation))
+    return is_same(next.commit, next.lasting);
   const LastingCopy& copy = next.lasting->copy;
   const auto is_copied = [&](const Shard* part) { return copy.indexes.contains(part->manifest); };
   return std::ranges::all_of(next.lasting->parts(), is_copied) && copy.began_in <= before.version &&
@@ -156,7 +157,7 @@ bool places_blocks_only_in_the_launch(const Record& record) {
 }
 
 bool waits_only_if_none_may_work(const Record& record) {
-  return !record.view->awaits_word() || !record.commit || record.start_over ||
+  return !record.view->awaits_word() || !record.has_saved_work() || record.start_over ||
          count_able_to_work(record, *record.view) == 0;
 }
 

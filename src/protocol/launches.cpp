@@ -38,7 +38,7 @@ Ticket draw_ticket_on_word(const LedgerAtCommand& ledger) {
 }
 
 std::optional<LaunchId> launch_for(const Record& record, const View& view) {
-  if (record.commit && !record.start_over) return record.launch;
+  if (record.has_saved_work() && !record.start_over) return record.launch;
   if (record.launch && count_able_to_work(record, view) > 0) return record.launch;
   // Of two launches with as many machines, the first wins over one that has been started since.
   std::map<LaunchId, std::pair<std::size_t, bool>> sizes;

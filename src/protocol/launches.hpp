@@ -31,7 +31,7 @@ inline bool may_work_for(std::optional<LaunchId> launch, const Ticket& ticket) {
 }
 
 // The launch that the work is to belong to in an epoch with these members. It is the record's while
-// there is a commit, or a member that can go on. Otherwise it is the one with the most members.
+// there is saved work, or a member that can go on. Otherwise it is the one with the most members.
 std::optional<LaunchId> launch_for(const Record& record, const View& view);
 
 // How many live members may be given blocks, without the job's beginning again.

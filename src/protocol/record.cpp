@@ -69,6 +69,10 @@ std::shared_ptr<const Commit> SetAside::find(Generation generation) const {
   return found != commits.end() ? *found : nullptr;
 }
 
+std::shared_ptr<const Commit> SetAside::find_lasting(Generation generation) const {
+  return SetAside{lasting}.find(generation);
+}
+
 void validate(const Record& record) {
   const auto check = [](bool holds) {
     if (!holds) throw Malformed("the ledger's record contradicts itself");
@@ -102,9 +106,12 @@ void validate(const Record& record) {
   if (record.commit) check_stripes(record.commit->stripes);
   if (record.outcome) check_stripes(record.outcome->stripes);
   check((!record.lasting || record.commit) &&
-        (!record.set_aside.lasting || !record.set_aside.empty()));
-  for (const Commit* lasting : {record.lasting.get(), record.set_aside.lasting.get()}) {
-    for (const Shard* part : lasting != nullptr ? lasting->parts() : std::vector<const Shard*>()) {
+        (record.set_aside.lasting.empty() || !record.set_aside.empty()));
+  std::vector copies = record.set_aside.lasting;
+  if (record.lasting) copies.push_back(record.lasting);
+  for (const auto& lasting : copies) {
+    check(lasting != nullptr);
+    for (const Shard* part : lasting->parts()) {
       check_shard(*part);
       check(lasting->copy.indexes.contains(part->manifest));
     }

@@ -10,7 +10,7 @@ namespace {
 bool lacks_seen_save(const LaunchFacts& facts) {
   const std::optional<Record>& seen = facts.shown;
   if (!seen || seen->fingerprint != facts.fingerprint) return false;
-  if (!seen->commit && !seen->is_done()) return false;
+  if (!seen->has_saved_work() && !seen->is_done()) return false;
   if (facts.record) return facts.record->run == seen->run && !can_follow(*facts.record, *seen);
   // The same command on an empty ledger may ask for a new run, but a resume does not.
   return !seen->is_done() || (facts.is_resume && facts.is_node);
@@ -23,7 +23,7 @@ bool may_hold_all_of_another_run(const LaunchFacts& facts, const LaunchFacts::St
   if (!store.run || (facts.record && facts.record->run == store.run)) return false;
   const std::optional<Record>& copy = facts.copy;
   if (!copy || copy->run != store.run || !copy->outcome) return true;
-  return copy->is_done() ? !facts.was_copy_delivered : copy->commit != nullptr;
+  return copy->is_done() ? !facts.was_copy_delivered : copy->has_saved_work();
 }
 
 Course course_for(const Record& record, const LaunchFacts& facts) {

@@ -59,16 +59,11 @@ struct Settings {
   std::size_t max_busy_workers = SIZE_MAX;
   // `auto` chooses no group of a merge whose values take more than this together, but for pairs.
   std::uint64_t max_group_bytes = UINT64_MAX;
-  // On a pool, whose jobs nobody can resume: a lone survivor runs rounds once it has saved input
-  // that is not re-readable on its own disk, as a pool of one machine does.
-  bool goes_on_with_lone_input = false;
 
   bool has_relays() const { return machines > relay_width; }
   // Whether a machine that begins the job alone goes ahead, and keeps one replica.
   bool may_begin_alone() const { return machines == 1; }
-  bool may_go_on_from(const Commit& commit) const {
-    return commit.replicated || may_begin_alone() || goes_on_with_lone_input;
-  }
+  bool may_go_on_from(const Commit& commit) const { return commit.replicated || may_begin_alone(); }
 };
 
 }  // namespace bw

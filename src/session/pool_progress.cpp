@@ -67,6 +67,14 @@ void PoolProgress::show_ledger(int job) {
   const bool answers = !storage::status_of(dir_.ledger()) || ledger_->refresh();
   Status status = status_of(ledger_->latest());
   status.ledger_answers = answers;
+  if (const auto& latest = ledger_->latest().coordinator_status;
+      !status.no_room.empty() && latest && latest->awaits_second_store) {
+    status.no_room = fmt::format(
+        "the input is not re-readable, so no round runs until two machines with working stores "
+        "have saved it. Add a machine with: {}. To run on the one that is left, cancel the job and "
+        "send it again",
+        command_on("pool --dir", pool_.path()));
+  }
   display_.show(status, {.fraction = status.progress}, {});
 }
 

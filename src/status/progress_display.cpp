@@ -122,7 +122,7 @@ void ProgressDisplay::announce_changes(const Status& status) {
     announce(round ? fmt::format("the job goes on from round {}, the latest that is wholly there",
                                  *round)
                    : "the job has given up its commit, and loads its input again");
-    if (const auto& kept = status.record->set_aside.lasting) {
+    for (const auto& kept : status.record->set_aside.lasting) {
       announce(fmt::format(
           "the lasting copy of round {} cannot be read; the job returns to it if that changes",
           kept->round.value));

@@ -44,13 +44,6 @@ def test_any_client_cancels_the_job_of_a_dead_one_and_its_request_is_removed(job
     wait_until(lambda: not os.listdir(machines.dir / "requests"), "the request to go")
 
 
-@pytest.mark.long
-def test_a_job_does_not_wait_for_a_machine_that_had_died_unnoticed_before_it(jobs):
-    pool = start_pool(jobs, 2)
-    kill(with_descendants(children(pool.process.pid)[0]))
-    assert largest_id(pool) == 3
-
-
 def test_a_client_that_is_queued_waits_for_stalled_machines(jobs):
     pool, first = start_pool(jobs, 1), gated(jobs)
     second = submit(jobs, 2, "drill --blocks 1,1,2")

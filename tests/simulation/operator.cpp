@@ -36,7 +36,7 @@ bool is_out_of_space(World& world) {
 }
 
 // A sound machine that only holds replicas, if one that may work is bad, and the others are
-// bad too or have a full disk.
+// bad too, have a full disk, or are kept out by a partition.
 Machine* find_stand_in(World& world) {
   const Record* record = world.ledger.record();
   if (record == nullptr) return nullptr;
@@ -45,6 +45,11 @@ Machine* find_stand_in(World& world) {
   for (Machine& machine : world.machines) {
     if (!machine.up() || machine.node()->held()) continue;
     const bool may_work = may_work_for(record->launch, machine.node()->ticket);
+    const std::optional<MachineId> id = record->view->find(machine.name);
+    const bool is_member = id && record->view->member(*id).alive;
+    if (may_work && machine.defect == Defect::none && !is_member &&
+        world.network.count_partitions() > 0)
+      continue;
     if (may_work && machine.defect == Defect::none && machine.disk.full == 0) return nullptr;
     is_any_bad |= may_work && machine.defect != Defect::none;
     if (can_finish(machine)) sound = &machine;

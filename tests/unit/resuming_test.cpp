@@ -129,6 +129,12 @@ TEST(Resuming, ALedgerThatHasGoneBackIsRefusedUnlessTheUserDropsTheWork) {
   const std::vector<Row> table = {
       {"went on elsewhere", committed(), committed(committed()), false, go_on, go_on},
       {"not mounted", committed(), {}, false, ledger_lacks_seen_save, ledger_lacks_seen_save},
+      {"not mounted, after an outage with only a commit that is set aside",
+       ended(OutcomeKind::outage, set_aside(committed())),
+       {},
+       false,
+       ledger_lacks_seen_save,
+       ledger_lacks_seen_save},
       {"restored", committed(committed()), committed(), false, ledger_lacks_seen_save,
        ledger_lacks_seen_save},
       {"lacks the end", finished(), committed(), true, ledger_lacks_seen_save,

@@ -66,18 +66,17 @@ Departures::Departures(const ClusterSnapshot& cluster, bool is_paused,
   }
 
   const std::vector<std::size_t> copies = copies_without(cluster, is_paused);
+  // A machine that is out of time gives up its unsaved work, but never a copy of what is saved.
+  const std::size_t wanted = std::min<std::size_t>(cluster.replicas.staying().size(), 2);
   for (const MachineId machine : leaving_) {
     const Heartbeat& heartbeat = *cluster.replicas.peer(machine)->heartbeat;
     const Member& member = cluster.view.member(machine);
-    const std::size_t wanted =
-        std::min<std::size_t>(cluster.replicas.staying().size(), is_out_of_time(machine) ? 1 : 2);
     if (!knows_its_replicas(cluster, heartbeat) || copies[machine.value] < wanted) {
       is_copying_ = true;
     } else if (goes_on() && heartbeat.since_notice >= cluster.settings.timeouts.notices_gather() &&
                member.alive && member.node.instance == heartbeat.node.instance &&
                (is_out_of_time(machine) || !has_work(machine))) {
-      if (is_out_of_time(machine) || !has_set_aside_to_hand_over(cluster, heartbeat))
-        ready_.push_back(machine);
+      if (!has_set_aside_to_hand_over(cluster, heartbeat)) ready_.push_back(machine);
     }
   }
 }

@@ -70,10 +70,10 @@ std::optional<Incident> find_exception(const ClusterSnapshot& cluster, const Mem
   return Incident{Kind::threw, member.node.name, failure.site, std::string(message_of(failure))};
 }
 
-// Every machine that is, or may yet prove to be, alive and able to run and save blocks.
+// Every machine that is, or may yet prove to be, alive and able to run blocks. One whose disk is
+// full counts too: it gets them once it has room, or once the others are on probation.
 std::vector<std::string> candidates_for_blocks(const ClusterSnapshot& cluster) {
   std::vector<std::string> able;
-  std::vector<std::string> without_store;
   for (const auto& [name, peer] : cluster.detector.peers()) {
     const bool is_awaited = !peer.heartbeat && cluster.view.member(*peer.machine).alive;
     if (!cluster.detector.present(peer) && !is_awaited) continue;
@@ -81,9 +81,9 @@ std::vector<std::string> candidates_for_blocks(const ClusterSnapshot& cluster) {
     if (is_new ? !may_work_for(cluster.record.launch, peer.heartbeat->worker_group->ticket)
                : peer.machine && !cluster.may_work(*peer.machine))
       continue;
-    (peer.heartbeat && peer.heartbeat->store_failing ? without_store : able).push_back(name);
+    able.push_back(name);
   }
-  return able.empty() ? without_store : able;
+  return able;
 }
 
 }  // namespace

@@ -31,6 +31,10 @@ Seconds time_to_redo(const ClusterSnapshot& cluster, Seconds run_time) {
   return run_time * share * machines / std::max(cluster.detector.count_heard(), 1U);
 }
 
+bool may_redo(const ClusterSnapshot& cluster) {
+  return cluster.settings.on_loss == OnLoss::redo && cluster.plan.rereadable;
+}
+
 std::string name_of(const std::shared_ptr<const Commit>& commit) {
   return commit ? fmt::format("round {}", commit->round.value) : "the input";
 }
@@ -45,7 +49,7 @@ std::shared_ptr<const Commit> set_aside_once_more(Commit lasting) {
 void LossPolicy::observe(const ClusterSnapshot& cluster, const Situation& situation) {
   const Record& record = cluster.record;
   slowest_ = situation.slowest;
-  has_copy_returned_ = situation.has_copy_returned;
+  returned_copy_ = situation.returned_copy;
   const std::pair latest(cluster.view.epoch, record.holder_signs);
   if (std::exchange(seen_, latest).value_or(latest) != latest || !situation.ledger_works ||
       situation.has_holder_answered) {
@@ -55,7 +59,7 @@ void LossPolicy::observe(const ClusterSnapshot& cluster, const Situation& situat
   time_left_.reset();
   if (!situation.is_paused || !record.commit) return paused_since_.reset();
   if (!paused_since_) paused_since_ = silent_since_ = cluster.now;
-  if (cluster.settings.on_loss == OnLoss::redo && cluster.plan.rereadable)
+  if (may_redo(cluster))
     time_left_ = std::max(due_at(cluster, situation.run_time) - cluster.now, Duration());
 }
 
@@ -76,7 +80,10 @@ void LossPolicy::restart_if_asked(const ClusterSnapshot& cluster, EpochChange& c
   if (!record.start_over) return;
   const bool may_keep_work = record.start_over == StartOver::on_machines_left &&
                              count_able_to_work(record, change.view) > 0;
-  change.origin = {Cause::operator_asked, may_keep_work ? fallback_of(record) : nullptr};
+  // It then keeps all that the redo would have kept.
+  const bool is_redo = may_keep_work && record.commit && may_redo(cluster);
+  change.origin = {is_redo ? Cause::loss : Cause::operator_asked,
+                   may_keep_work ? fallback_of(record) : nullptr};
 }
 
 void LossPolicy::reinstate_if_whole(const ClusterSnapshot& cluster, EpochChange& change) const {
@@ -95,11 +102,12 @@ void LossPolicy::reinstate_if_whole(const ClusterSnapshot& cluster, EpochChange&
   const auto whole = std::ranges::find_if(record.set_aside.commits, [&](const auto& one) {
     return is_ahead(*one) && std::ranges::all_of(one->parts(), is_held);
   });
-  const std::shared_ptr<const Commit>& copied = record.set_aside.lasting;
+  const std::shared_ptr<const Commit> copied =
+      returned_copy_ ? record.set_aside.find_lasting(*returned_copy_) : nullptr;
   if (whole != record.set_aside.commits.end()) {
     change.origin = {Cause::holders_returned, *whole};
     change.roll_back("the holders of a later commit have returned");
-  } else if (copied && has_copy_returned_ && is_ahead(*copied)) {
+  } else if (copied && is_ahead(*copied)) {
     // A commit may have gained holders since it was copied.
     const std::shared_ptr<const Commit> same = record.set_aside.find(copied->generation);
     change.origin = {Cause::copy_returned, same ? same : copied};
@@ -117,7 +125,7 @@ void begin_lineage(const ClusterSnapshot& cluster, const EpochChange::Origin& or
                    Record& next) {
   const std::shared_ptr<const Commit> given_up = std::exchange(next.commit, origin.commit);
   if (origin.cause == Cause::copy_returned) {
-    next.lasting = std::exchange(next.set_aside.lasting, nullptr);
+    next.lasting = next.set_aside.find_lasting(origin.commit->generation);
   } else if (origin.cause == Cause::operator_asked) {
     next.set_aside.commits.clear();
   } else if (origin.cause == Cause::loss) {
@@ -125,8 +133,8 @@ void begin_lineage(const ClusterSnapshot& cluster, const EpochChange::Origin& or
   }
   // A lasting commit that is no newer than the origin is one that the origin went on from.
   if (next.lasting && (!next.commit || next.commit->generation < next.lasting->generation)) {
-    if (origin.cause == Cause::loss && !next.set_aside.lasting)
-      next.set_aside.lasting = set_aside_once_more(*next.lasting);
+    if (auto kept = origin.cause == Cause::loss ? set_aside_once_more(*next.lasting) : nullptr)
+      next.set_aside.lasting.push_back(std::move(kept));
     next.lasting = nullptr;
   }
   if (given_up == next.commit) return;
@@ -141,14 +149,14 @@ void begin_lineage(const ClusterSnapshot& cluster, const EpochChange::Origin& or
                   name_of(next.commit), name_of(given_up)));
 }
 
-void release_if_overtaken(const Record& before, Record& next) {
+void release_if_overtaken(Record& next) {
   const auto is_overtaken = [&](const std::shared_ptr<const Commit>& aside) {
-    return aside && next.commit && next.commit->round >= aside->round;
+    return next.commit && next.commit->round >= aside->round;
   };
   std::erase_if(next.set_aside.commits, is_overtaken);
-  if (next.is_done() || next.launch != before.launch) next.set_aside.commits.clear();
-  if (is_overtaken(next.set_aside.lasting) || next.set_aside.empty())
-    next.set_aside.lasting = nullptr;
+  if (next.is_done()) next.set_aside.commits.clear();
+  std::erase_if(next.set_aside.lasting, is_overtaken);
+  if (next.set_aside.empty()) next.set_aside.lasting.clear();
 }
 
 }  // namespace bw

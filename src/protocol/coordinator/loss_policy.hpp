@@ -17,10 +17,10 @@ class LossPolicy {
   struct Situation {
     bool is_paused = false;  // for missing blocks
     bool ledger_works = true;
-    Seconds run_time{};                // of the job so far
-    Round slowest{};                   // the round that the status shows
-    bool has_copy_returned = false;    // the one that is set aside
-    bool has_holder_answered = false;  // a probe, since the last observe()
+    Seconds run_time{};                         // of the job so far
+    Round slowest{};                            // the round that the status shows
+    std::optional<Generation> returned_copy{};  // one of those that are set aside
+    bool has_holder_answered = false;           // a probe, since the last observe()
   };
 
   // `deserted_since` is when the last status before this coordinator's was written, if no node has
@@ -47,13 +47,13 @@ class LossPolicy {
   std::optional<std::pair<Epoch, std::uint64_t>> seen_;  // the record's epoch and signs
   std::optional<Seconds> time_left_;
   Round slowest_;
-  bool has_copy_returned_ = false;
+  std::optional<Generation> returned_copy_;
 };
 
 // Changes the commit of `next`, which is the record of an epoch that restores every block.
 void begin_lineage(const ClusterSnapshot& cluster, const EpochChange::Origin& origin, Record& next);
 
 // Lets go of what is set aside, if `next` leaves no use for it.
-void release_if_overtaken(const Record& before, Record& next);
+void release_if_overtaken(Record& next);
 
 }  // namespace bw

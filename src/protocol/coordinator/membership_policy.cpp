@@ -44,17 +44,15 @@ bool may_be_outnumbered(const ClusterSnapshot& cluster) {
 
 // Input that is not re-readable is safe in its source, and at risk from its loading until its
 // commit. So it is not loaded while that commit cannot be made. Once it has been loaded, nothing is
-// gained by waiting. A pool's job waits only for as long as machines take to arrive.
+// gained by waiting.
 bool could_not_save_input(const ClusterSnapshot& cluster, const View& next) {
   if (cluster.view.started() && cluster.record.start_over != StartOver::as_new_job) return false;
   if (cluster.plan.rereadable || cluster.settings.may_begin_alone()) return false;
-  const bool is_one_enough =
-      cluster.settings.goes_on_with_lone_input && have_arrivals_ceased(cluster);
   return std::ranges::count_if(next.members, [&](const Member& member) {
            const auto& heartbeat = cluster.detector.peers().at(member.node.name).heartbeat;
            return member.alive && heartbeat && heartbeat->takes_replicas &&
                   !heartbeat->store.is_untried;
-         }) < (is_one_enough ? 1 : 2);
+         }) < 2;
 }
 
 void evict_dead(const ClusterSnapshot& cluster, EpochChange& change) {

@@ -125,7 +125,7 @@ std::optional<Record> RecoveryPlanner::plan(const ClusterSnapshot& cluster, Epoc
                                             const Burdens& burdens, const LossPolicy& losses) {
   const Record& record = cluster.record;
   awaits_word_ = (change.is_needed() || cluster.view.awaits_word()) &&
-                 change.view.count_alive() > 0 && record.commit && !record.start_over &&
+                 change.view.count_alive() > 0 && record.has_saved_work() && !record.start_over &&
                  count_able_to_work(record, change.view) == 0;
   if (awaits_word_) {
     missing_.clear();

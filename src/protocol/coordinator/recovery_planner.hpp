@@ -26,7 +26,7 @@ class RecoveryPlanner {
   const BlockRanges& missing() const { return missing_; }  // the blocks that it is paused for
   // While it is paused: every part of the commit that cannot be had.
   const std::set<Hash>& missing_manifests() const { return missing_manifests_; }
-  // Whether the job is paused because no machine that is left may go on from its commit.
+  // Whether the job is paused because no machine that is left may go on from its saved work.
   bool awaits_word() const { return awaits_word_; }
 
  private:

@@ -40,7 +40,8 @@ CopyPlanner::CopyPlanner(NodeContext& context, const Record& record) : context_(
 void CopyPlanner::on_record(const Record& before, const Record& after) {
   const bool is_new = name_of_copy(before) != name_of_copy(after);
   has_garbage_ = has_garbage_ || is_new;
-  if (!after.set_aside.lasting || after.lineage.number != before.lineage.number) lookout_.reset();
+  if (after.set_aside.lasting.empty() || after.lineage.number != before.lineage.number)
+    lookout_.reset();
   if (!open_) return;
   if (name_of_copy(after) == open_->commit.copy.began_in) return on_recorded();
   if (is_new || after.outcome || after.start_over || !after.commit ||
@@ -66,9 +67,17 @@ void CopyPlanner::update(const ClusterSnapshot& cluster) {
     report(fmt::format("copying round {} is taking long", open_->commit.round.value));
   if (sweeper_->is_ready() && std::exchange(has_garbage_, false))
     sweeper_->sweep(record, open_ ? open_->commit.copy.began_in : record.version);
-  if (!record.set_aside.lasting) return;
+  const auto& set_aside = record.set_aside.lasting;
+  if (set_aside.empty()) return;
   if (!lookout_) lookout_.emplace(context_, *context_.host.lasting_place(record.run));
-  if (lookout_->is_ready()) lookout_->check(record.set_aside.lasting->copy);
+  if (!lookout_->is_ready()) return;
+  const Commit& next = *set_aside[checks_++ % set_aside.size()];
+  checked_ = next.generation;
+  lookout_->check(next.copy);
+}
+
+std::optional<Generation> CopyPlanner::returned_copy() const {
+  return lookout_ && lookout_->has_found_all() ? std::optional(checked_) : std::nullopt;
 }
 
 bool CopyPlanner::is_damaged(const ClusterSnapshot& cluster) const {

@@ -19,8 +19,8 @@ class CopyPlanner {
 
   std::optional<UploadRequest> request_to(MachineId machine) const;
   const std::string& trouble() const { return trouble_; }  // why the copy lags, if it does
-  // Whether the place has every object of the copy that is set aside.
-  bool has_copy_returned() const { return lookout_ && lookout_->has_found_all(); }
+  // The generation of a copy that is set aside, if the place has every object of it.
+  std::optional<Generation> returned_copy() const;
 
  private:
   using Part = UploadRequest::Part;
@@ -50,7 +50,9 @@ class CopyPlanner {
 
   NodeContext& context_;
   std::optional<LastingSweeper> sweeper_;  // if there is a lasting place
-  std::optional<LastingSweeper> lookout_;  // only checks the copy that is set aside
+  std::optional<LastingSweeper> lookout_;  // checks the copies that are set aside, in turn
+  std::size_t checks_ = 0;
+  Generation checked_;  // last
   std::optional<Copy> open_;
   std::uint64_t requests_made_ = 0;
   std::uint64_t whole_copy_ = 0;  // LastingCopy::began_in of the last that used no earlier one

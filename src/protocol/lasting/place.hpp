@@ -27,7 +27,7 @@ class LastingPlace {
   virtual void read(std::vector<BlobLocation> blobs,
                     std::function<void(std::optional<std::vector<Blob>>)> done) = 0;
 
-  // Rises while the bytes of a long read arrive, if the place can tell.
+  // Rises while the bytes of a long read or write move, if the place can tell.
   virtual std::uint64_t progress() const { return 0; }
 
   virtual void list(std::function<void(std::optional<ObjectSizes>)> done) = 0;

@@ -5,8 +5,10 @@
 namespace bw {
 
 void LastingSweeper::sweep(const Record& record, std::uint64_t open_from) {
-  begin(record.lasting ? record.lasting->copy : LastingCopy(),
-        {record.set_aside.lasting ? record.set_aside.lasting->copy.began_in : 0, open_from});
+  std::uint64_t last_set_aside = 0;
+  for (const auto& kept : record.set_aside.lasting)
+    last_set_aside = std::max(last_set_aside, kept->copy.began_in);
+  begin(record.lasting ? record.lasting->copy : LastingCopy(), {last_set_aside, open_from});
 }
 
 void LastingSweeper::begin(const LastingCopy& copy, Closed closed) {

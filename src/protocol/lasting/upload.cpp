@@ -184,6 +184,9 @@ void Upload::get(Hash hash, std::function<void(Bytes)> then) {
 }
 
 void Upload::tick() {
+  // On a slow link, one object may take any time.
+  const std::uint64_t progress = place_.progress();
+  if (std::exchange(progress_, progress) != progress) advanced_at_ = context_.now;
   if (context_.now - advanced_at_ > context_.timeouts().upload_stalled())
     fail("the lasting place does not answer");
 }

@@ -74,6 +74,7 @@ class Upload {
   std::size_t written_ = 0;
   std::uint64_t bytes_in_flight_ = 0;
   Time advanced_at_;
+  std::uint64_t progress_ = 0;  // of the place, at the last tick
   UploadResult result_;
   bool has_ended_ = false;
   CallbackGuard guard_;

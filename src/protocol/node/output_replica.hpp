@@ -67,6 +67,7 @@ class OutputReplica {
   void advance();
   void want_segment(Hash segment);
   void read_segments();
+  void on_unread(Hash segment);
   void index_committed();
   void count_stored();
   void sync();
@@ -90,6 +91,8 @@ class OutputReplica {
     std::deque<Hash> unread;  // those of them that the store has not been asked for
     std::size_t reads = 0;    // that it has yet to answer
   } indexing_;
+  std::set<Hash> unreadable_;  // segments whose last read failed
+  Time read_again_at_{};
   // How much of the log is committed, stored and synced. All count segments, except
   // `stored_pieces_`.
   std::size_t committed_ = 0;

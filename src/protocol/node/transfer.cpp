@@ -64,7 +64,9 @@ void Transfer::on_blob(const BlobGiven& given) {
   asked_.erase(given.hash);
   bytes_asked_ -= bytes;
   bytes_in_sink_ += bytes;
-  const Duration wait = context_.now - std::exchange(waiting_since_, context_.now);
+  // The timeout allows for congestion by itself, so that part of the wait is not learned.
+  const Duration wait = context_.now - std::exchange(waiting_since_, context_.now) -
+                        allowance_for_congestion() * static_cast<int>(failures_in_a_row_ + 1);
   if (sources_.size() == 1 && wait > slowest_answer()) {
     context_.slowest_answer = wait;
     context_.slowest_answer_at = context_.now;
@@ -109,11 +111,13 @@ Duration Transfer::timeout() const {
   const Duration learned =
       sources_.size() == 1 ? std::min(3 * slowest_answer(), Timeouts::max_learned_transfer_timeout)
                            : 0s;
-  const Duration for_congestion =
-      context_.congestion().scaled_for_congestion(Timeouts::min_transfer_timeout) -
-      Timeouts::min_transfer_timeout;
   return std::max(once, learned) * std::min<std::size_t>(failures_in_a_row_ + 1, 10) +
-         for_congestion;
+         allowance_for_congestion();
+}
+
+Duration Transfer::allowance_for_congestion() const {
+  return context_.congestion().scaled_for_congestion(Timeouts::min_transfer_timeout) -
+         Timeouts::min_transfer_timeout;
 }
 
 Duration Transfer::slowest_answer() const {

@@ -35,6 +35,7 @@ class Transfer {
   void try_next_source();
   bool is_every_source_sending() const;
   Duration timeout() const;
+  Duration allowance_for_congestion() const;
   Duration slowest_answer() const;
 
   NodeContext& context_;

@@ -50,10 +50,24 @@ bool Spiller::is_short_of_memory() {
   if (spill_host_ == nullptr) return false;
   const std::uint64_t wanted = spill_host_->bytes_to_free(largest_state_bytes_);
   if (wanted > 0) return host_.now() >= rest_.until || wanted >= rest_.unless_wanted_bytes;
-  // The wait after a failure ends with it. Otherwise the worker would neither spill nor be blocked
-  // when memory next ran short, and would pass the limit.
-  if (std::exchange(blockage_, std::nullopt)) rest_ = {};
+  unblock();
   return false;
+}
+
+void Spiller::unblock() {
+  if (!blockage_) return;
+  const Time now = host_.now();
+  if (!lasting_error().empty()) {
+    // The job is paused until the node hears that the error is over, and the next callback may take
+    // any time. So the blocks wait for a moment longer, in which the worker reports.
+    blockage_ = {"", now, now};
+    rest_ = {now + Timeouts::tick};
+  } else if (!blockage_->error.empty() || now >= rest_.until) {
+    // The wait after a failure ends with it. Otherwise the worker would neither spill nor be
+    // blocked when memory next ran short, and would pass the limit.
+    blockage_.reset();
+    rest_ = {};
+  }
 }
 
 void Spiller::make_room(std::span<LocalBlock> blocks, const Guard& guard) {
@@ -73,7 +87,7 @@ void Spiller::make_room(std::span<LocalBlock> blocks, const Guard& guard) {
       }
       break;
     }
-    blockage_.reset();
+    unblock();
   } catch (const SpillFailed& error) {
     spill_host_->return_free_memory();
     if (!blockage_) host_.note(Event::spill_failed, error.what());

@@ -45,6 +45,7 @@ class Spiller {
     Time last_try;
   };
 
+  void unblock();
   std::uint64_t spill_some(std::vector<LocalBlock*>& victims, std::uint64_t wanted_bytes,
                            const Guard& guard);
   std::uint64_t spill(LocalBlock& block, const Guard& guard);

@@ -42,7 +42,7 @@ class FolderInBucket final : public ObjectFolder {
     return Bytes::copy_of(std::string_view(reply.body).substr(offset - start, bytes));
   }
 
-  // Other requests count too, which does no harm, since a read that has stalled fails by itself.
+  // Other requests count too, which does no harm, since one that has stalled fails by itself.
   std::uint64_t progress() const override { return objects::progress_of_large_transfers(); }
 
   ObjectSizes list() override {

@@ -48,28 +48,31 @@ class Lasting : public Checker {
   }
 
   void follow_copy_set_aside(const Record& before, const Record& after) {
-    const Commit* kept = before.set_aside.lasting.get();
-    if (kept == nullptr && after.set_aside.lasting) {
-      history_set_aside_ = history_;
-      used_set_aside_ = used_;
+    for (const auto& kept : after.set_aside.lasting)
+      set_aside_.try_emplace(kept->generation, KeptCopy{history_, used_});
+    const bool may_let_go = truth_.drops_saved_work(before, after) || after.is_done();
+    for (const auto& kept : before.set_aside.lasting) {
+      if (after.lasting && after.lasting->copy.began_in == kept->copy.began_in) {
+        world_.event("check:copy-taken-up-again", nullptr);
+        history_ = set_aside_.at(kept->generation).history;
+      }
+      if (after.set_aside.find_lasting(kept->generation)) continue;
+      set_aside_.erase(kept->generation);
+      expect(may_let_go || (after.commit && after.commit->round >= kept->round),
+             "the copy that was set aside is let go before it is overtaken");
     }
-    if (kept != nullptr && after.lasting && after.lasting->copy.began_in == kept->copy.began_in) {
-      world_.event("check:copy-taken-up-again", nullptr);
-      history_ = history_set_aside_;
-    }
-    if (after.set_aside.lasting) return;
-    used_set_aside_.clear();
-    if (before.start_over || after.is_done() || after.launch != before.launch) return;
-    expect(kept == nullptr || (after.commit && after.commit->round >= kept->round),
-           "the copy that was set aside is let go before it is overtaken");
-    expect(!before.lasting || after.commit || before.lasting->copy.times_set_aside == 2,
+    expect(may_let_go || !before.lasting || after.commit ||
+               after.set_aside.find_lasting(before.lasting->generation) ||
+               before.lasting->copy.times_set_aside == 2,
            "a copy is let go, though its place may only be out of reach");
   }
 
   void on_event(std::string_view event, Machine* /*machine*/) override {
     if (event != "lasting:removed") return;
-    for (const ObjectName name : used_set_aside_)
-      expect(world_.lasting.objects().contains(name), "an object that is set aside was removed");
+    for (const auto& [generation, kept] : set_aside_) {
+      for (const ObjectName name : kept.used)
+        expect(world_.lasting.objects().contains(name), "an object that is set aside was removed");
+    }
     if (!world_.ledger.record()->lasting) return;
     for (const ObjectName name : used_)
       expect(world_.lasting.objects().contains(name), "an object of the lasting copy was removed");
@@ -164,8 +167,13 @@ class Lasting : public Checker {
                                [](const std::string& kind) { return kind.ends_with("turnover"); });
   }
 
-  std::map<Generation, Made> history_, history_set_aside_;
-  std::set<ObjectName> used_set_aside_;
+  struct KeptCopy {
+    std::map<Generation, Made> history;
+    std::set<ObjectName> used;
+  };
+
+  std::map<Generation, Made> history_;
+  std::map<Generation, KeptCopy> set_aside_;
   std::set<ObjectName> used_;                          // by the latest copy
   std::deque<std::pair<Time, std::uint64_t>> copies_;  // when each was recorded, and its name
 };

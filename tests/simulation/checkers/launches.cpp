@@ -102,7 +102,7 @@ class Launches : public Checker {
 
   void on_stuck(const CoordinatorStatus& status) override {
     if (!status.awaits_word) return;
-    expect(world_.ledger.record()->commit != nullptr, "the job waits for a word, with no commit");
+    expect(world_.ledger.record()->has_saved_work(), "the job waits for a word, with no commit");
     if (truth_.faults.hindered()) return;
     for (Machine& machine : world_.machines) {
       if (!machine.up()) continue;

@@ -40,7 +40,7 @@ class Lineages : public Checker {
     for (const auto& kept : before->set_aside.commits) {
       if (after.set_aside.find(kept->generation)) continue;
       replicas_.erase(kept->generation);
-      expect(before->start_over || after.is_done() || after.launch != before->launch ||
+      expect(truth_.drops_saved_work(*before, after) || after.is_done() ||
                  (after.commit && after.commit->round >= kept->round),
              "the commit that was set aside is let go before it is overtaken");
     }
@@ -49,13 +49,15 @@ class Lineages : public Checker {
   void check_origin(const Record& before, const Record& after) {
     expect(after.view->epoch > before.view->epoch && after.view->rolled_back == after.view->epoch,
            "a lineage begins, and some blocks keep their work of the last");
-    const bool is_from_copy =
-        is_same(after.lasting, before.set_aside.lasting) && is_same(after.commit, after.lasting);
+    const bool is_from_copy = is_same(after.commit, after.lasting) &&
+                              before.set_aside.find_lasting(after.lasting->generation);
     if (is_from_copy || (after.commit && before.set_aside.find(after.commit->generation))) {
       expect(!before.start_over, "the operator asked for a new start, and got an old commit");
       if (!is_from_copy) check_is_whole(*after.commit);  // lasting.cpp checks a copy
     } else if (!before.start_over) {
       check_redo(before, after);
+    } else if (!truth_.drops_saved_work(before, after)) {
+      check_is_set_aside(before, after);
     }
     paused_at_.clear();
     could_sign_since_.clear();
@@ -73,6 +75,13 @@ class Lineages : public Checker {
     }
   }
 
+  void check_is_set_aside(const Record& before, const Record& after) {
+    const std::shared_ptr<const Commit> kept = after.set_aside.find(before.commit->generation);
+    expect(kept || (after.commit && after.commit->round == before.commit->round),
+           "the commit that was given up is not set aside");
+    if (kept) remember_replicas(*kept, *after.view);
+  }
+
   void check_redo(const Record& before, const Record& after) {
     expect(may_redo(), "a job that must wait has given up its commit");
     expect(truth_.faults.struck().size() > 1 || !is_of_one_machine(truth_.faults.struck().at(0)) ||
@@ -81,10 +90,7 @@ class Lineages : public Checker {
     const bool can_use_copy = before.lasting && !is_same(before.lasting, before.commit);
     expect(can_use_copy ? is_same(after.commit, before.lasting) : !after.commit,
            "the job goes back to other than the newest commit that is wholly there");
-    const std::shared_ptr<const Commit> kept = after.set_aside.find(before.commit->generation);
-    expect(kept || (after.commit && after.commit->round == before.commit->round),
-           "the commit that was given up is not set aside");
-    if (kept) remember_replicas(*kept, *after.view);
+    check_is_set_aside(before, after);
 
     // A node takes up to 200 ms of a jump of its clock for time that has passed.
     const Duration least_wait =
@@ -109,9 +115,7 @@ class Lineages : public Checker {
            fault.find("partition") == std::string::npos;
   }
 
-  bool may_redo() const {
-    return world_.settings.on_loss == OnLoss::redo && truth_.job.plan.rereadable;
-  }
+  bool may_redo() const { return truth_.may_redo(); }
 
   void on_second() override {
     forget_damaged_replicas();

@@ -48,14 +48,17 @@ class Liveness : public Checker {
 
   // Windows that slide do not wait for the output's replicas, so one commit may need all their
   // pieces. In the seeds that let a replica fetch only one at a time, it is an advance when a slow
-  // disk stores something for the first time.
+  // disk stores something for the first time, or another disk first stores what a slow one has.
   void notice_new_pieces() {
     if (!truth_.job.plan.slide || world_.settings.output_window_bytes > 1) return;
-    for (const Machine& machine : world_.machines) {
-      if (machine.disk.slow == 0) continue;
-      for (const auto& [hash, blob] : machine.disk.contents()) {
-        if (!Disk::is_probe(blob.bytes) && on_slow_disks_.emplace(machine.index, hash).second)
-          advanced_at_ = world_.now();
+    for (const Machine& slow : world_.machines) {
+      if (slow.disk.slow == 0) continue;
+      for (const auto& [hash, blob] : slow.disk.contents()) {
+        for (const Machine& machine : world_.machines) {
+          if (!Disk::is_probe(blob.bytes) && machine.disk.contents().contains(hash) &&
+              stored_.emplace(machine.index, hash).second)
+            advanced_at_ = world_.now();
+        }
       }
     }
   }
@@ -122,7 +125,7 @@ class Liveness : public Checker {
   }
 
   std::set<std::pair<NodeInstanceId, NodeInstanceId>> searches_;
-  std::set<std::pair<std::size_t, Hash>> on_slow_disks_;
+  std::set<std::pair<std::size_t, Hash>> stored_;
   Time searched_at_{};
   Round committed_{};
   Round furthest_{};

@@ -48,23 +48,37 @@ class Notices : public Checker {
   }
 
   void on_event(std::string_view event, Machine* machine) override {
-    if (event.starts_with("gone:")) {
+    if (!event.starts_with("gone:")) return;
+    is_excused_ = is_excused_ || has_run_out_of_time();
+    if (event == "gone:too-soon") {
       // If others stay, a machine gives up its window, and is let go all the same.
-      is_excused_ =
-          is_excused_ || has_run_out_of_time(event != "gone:too-soon" || !does_any_stay());
-      leaving_since_.erase(machine);
+      const Duration limit = world_.settings.timeouts.grace_for_node();
+      expect(!is_undisturbed() || (!does_any_stay() && has_window_outlasted(*machine, limit)),
+             "{} was not let go within its grace", machine->name);
     }
-    if (event == "gone:too-soon")
-      expect(!is_undisturbed(), "{} was not let go within its grace", machine->name);
+    // The job takes any other end as a death.
+    if (event != "gone:left") has_any_died_ = true;
+    if (event == "gone:too-soon") is_excused_ = true;
+    leaving_since_.erase(machine);
   }
 
   void on_record(const Record* before, const Record& after) override {
     if (before == nullptr || noticed_.empty()) return;
+    bool gives_up_a_window = false;
     for (MachineId id; id.value < before->view->members.size(); id = id + 1) {
-      if (after.view->member(id).has_left && !before->view->member(id).has_left) left(id, after);
+      if (!after.view->member(id).has_left || before->view->member(id).has_left) continue;
+      left(id, after);
+      const Machine& machine = world_.machine_named(after.view->member(id).node.name);
+      if (!has_window_outlasted(machine, world_.settings.timeouts.grace_for_work())) continue;
+      gives_up_a_window = true;
+      // Promise 244: its uncommitted work is then done again.
+      for (const std::int64_t window : finished_on_[&machine]) {
+        if (!after.commit || round_of_window(window) > after.commit->round) to_keep_.erase(window);
+      }
     }
     if (!is_undisturbed()) return;
-    expect(after.counters.recoveries == 0, "a notice has cost a recovery");
+    expect(after.counters.recoveries == before->counters.recoveries || gives_up_a_window,
+           "a notice has cost a recovery");
     if (after.may_stop.empty()) return;
     is_excused_ = true;
     expect(!world_.settings.has_lasting_place || !after.commit || after.is_commit_lasting(),
@@ -91,24 +105,21 @@ class Notices : public Checker {
         const auto kept = [&](Hash blob) { return disk.kept(blob, Time()); };
         return view.member(holder).alive && std::ranges::all_of(truth_.blobs_of(shard), kept);
       });
-      expect(copies >= (is_undisturbed() && staying > 1 ? 2 : 1),
+      expect(copies >= (are_notices_alone() && !has_any_died_ && staying > 1 ? 2 : 1),
              "{} leaves, and blocks {} have {} other replicas", node.name, describe(shard.blocks),
              copies);
     }
   }
 
   // A callback that lingers may use up the grace. So may fetching one piece at a time, and the wait
-  // for the other machines at the start, or a window in which the machine was at its notice. None
-  // of them excuses anything before it has done so.
-  bool has_run_out_of_time(bool counts_windows = true) const {
+  // for the other machines at the start. None of them excuses anything before it has done so.
+  bool has_run_out_of_time() const {
     const Scenario& scenario = truth_.scenario;
     const bool may_be_slow =
         came_before_start_ || scenario.job.lingers || scenario.settings.output_window_bytes == 1;
-    return std::ranges::any_of(leaving_since_, [&](const auto& entry) {
-      const Time deadline = entry.second + world_.settings.timeouts.grace_for_work();
-      return world_.now() >= deadline &&
-             (may_be_slow || (counts_windows && has_window_outlasted(entry.first, deadline)));
-    });
+    return may_be_slow && std::ranges::any_of(leaving_since_, [&](const auto& entry) {
+             return world_.now() >= entry.second + world_.settings.timeouts.grace_for_work();
+           });
   }
 
   bool does_any_stay() const {
@@ -117,17 +128,24 @@ class Notices : public Checker {
     });
   }
 
-  bool has_window_outlasted(const Machine* machine, Time deadline) const {
-    return open_at_notice_.contains(machine) &&
-           std::ranges::any_of(open_at_notice_.at(machine), [&](std::int64_t window) {
+  // Whether a window in which the machine was at its notice was still unfinished so long after it.
+  bool has_window_outlasted(const Machine& machine, Duration limit) const {
+    if (!leaving_since_.contains(&machine) || !open_at_notice_.contains(&machine)) return false;
+    const Time deadline = leaving_since_.at(&machine) + limit;
+    return world_.now() >= deadline &&
+           std::ranges::any_of(open_at_notice_.at(&machine), [&](std::int64_t window) {
              return !finished_at_.contains(window) || finished_at_.at(window) > deadline;
            });
   }
 
-  bool is_undisturbed() const {
+  bool are_notices_alone() const {
     const auto is_notice = [](const std::string& kind) { return kind.starts_with("notice"); };
-    return !noticed_.empty() && !is_excused_ && truth_.scenario.job.flaw == Flaw::none &&
-           !has_run_out_of_time() && std::ranges::all_of(truth_.faults.struck(), is_notice);
+    return !noticed_.empty() && truth_.scenario.job.flaw == Flaw::none &&
+           std::ranges::all_of(truth_.faults.struck(), is_notice);
+  }
+
+  bool is_undisturbed() const {
+    return are_notices_alone() && !is_excused_ && !has_run_out_of_time();
   }
 
   std::set<NodeInstanceId> noticed_;
@@ -141,6 +159,7 @@ class Notices : public Checker {
   std::map<const Machine*, Time> leaving_since_;
   bool came_before_start_ = false;
   bool is_excused_ = false;
+  bool has_any_died_ = false;
 };
 
 }  // namespace

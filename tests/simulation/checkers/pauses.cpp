@@ -17,12 +17,11 @@ class Pauses : public Checker {
  private:
   void on_record(const Record* /*before*/, const Record& after) override {
     if (!after.commit || !after.commit->replicated) unsaved_in_ = after.view->epoch;
-    if (after.commit && (after.commit->replicated || world_.settings.goes_on_with_lone_input))
-      saved_in_.insert(after.view->rolled_back);
+    if (after.commit && after.commit->replicated) saved_in_.insert(after.view->rolled_back);
     if (began_in_ || !after.view->started()) return;
     began_in_ = after.view->epoch;
     expect(truth_.job.plan.rereadable || world_.settings.may_begin_alone() ||
-               world_.settings.goes_on_with_lone_input || after.view->count_alive() > 1,
+               after.view->count_alive() > 1,
            "the job begins on one machine, with input that it cannot read again");
   }
 

@@ -21,6 +21,12 @@ class Truth : public Observer {
   const History history;  // if the job rolls dice, only one of those that it may have
 
   bool deterministic() const { return scenario.job.flaw != Flaw::rolls_dice; }
+  bool may_redo() const { return world.settings.on_loss == OnLoss::redo && job.plan.rereadable; }
+  // A restart does, unless it only ends the wait for a redo within the same launch.
+  bool drops_saved_work(const Record& before, const Record& after) const {
+    return before.start_over && !(before.start_over == StartOver::on_machines_left &&
+                                  before.commit && may_redo() && before.launch == after.launch);
+  }
   History history_with(const Rolls& rolls) const;
   std::vector<Round> rounds_of(const History& history) const;
 

@@ -273,8 +273,9 @@ std::uint32_t extra_rounds(const detail::Plan& plan, const detail::Step& step) {
   return extra;
 }
 
-// A level is a round, and one more gathers or spreads an array. How many that takes if the
-// schedule spans more than 64 places is the engine's choice, and no part of what the job means.
+// A level is a round, and one more gathers or spreads an array. How many that takes to gather
+// from more than 64 blocks, or to spread over a schedule of more than 64 places, is the engine's
+// choice, and no part of what the job means.
 std::size_t rounds_in(const detail::Plan& plan, const detail::Merge& merge,
                       const MergeChoice& choice) {
   const std::size_t levels = choice.schedule.size();
@@ -283,7 +284,8 @@ std::size_t rounds_in(const detail::Plan& plan, const detail::Merge& merge,
   if (!merge.array || blocks == 1) return levels;
   const std::uint64_t span = std::accumulate(choice.schedule.begin(), choice.schedule.end(),
                                              std::uint64_t{1}, std::multiplies());
-  if (span > 64) return stages_of(choice, kind_of(merge), blocks).size() - 1;
+  if ((merge.array->keep ? span : blocks) > 64)
+    return stages_of(choice, kind_of(merge), blocks).size() - 1;
   return levels + (merge.array->keep ? choice.split_levels < levels : choice.split_levels > 0);
 }
 

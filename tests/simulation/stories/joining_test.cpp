@@ -45,19 +45,6 @@ TEST(Joining, AJobThatWaitsForALateSecondMachineBeginsWhenItComes) {
   }
 }
 
-TEST(Joining, APoolsJobBeginsAloneIfItsSecondMachineDoesNotCome) {
-  for (std::uint64_t seed = 1; seed <= 50; ++seed) {
-    Scenario scenario{.seed = seed, .job = {.grid = {.blocks = 4}, .rereadable = false}};
-    scenario.hardware.workers_by_machine = {1, 1};
-    scenario.settings.machines = 2;
-    scenario.settings.goes_on_with_lone_input = true;
-    scenario.late[seed % 2] = seed > 40 ? 1h : 9s + static_cast<int>(seed) * 100ms;
-    const RunResult outcome = sim::Run(scenario, false).finish();
-    EXPECT_FALSE(outcome.violation) << seed << ": " << outcome.violation->text;
-    EXPECT_LT(outcome.took, 1min) << seed;
-  }
-}
-
 // The checker of pauses sees that no round runs meanwhile.
 TEST(Joining, ALoneSurvivorSavesItsInputAndWaitsForASecondMachine) {
   struct Loads : Observer {

@@ -7,6 +7,7 @@
 #include <deque>
 
 #include "protocol/coordinator/replica_planner.hpp"
+#include "protocol/lasting/upload.hpp"
 #include "protocol/node/output_replica.hpp"
 
 namespace bw {
@@ -96,6 +97,61 @@ Hash add_shard(Blobs& blobs, const std::vector<Bytes>& states) {
   for (const Bytes& state : states) blobs.emplace(hash_of(state), state);
   const Bytes manifest = to_bytes(manifest_of(states));
   return blobs.emplace(hash_of(manifest), manifest).first->first;
+}
+
+// A link has a queue of 5 s. One answer takes two tries, and the next two are lost with their
+// connections, of which only the sender learns. The time of that first answer is no sign of a slow
+// source, so it must not be added to the allowance for the congestion.
+TEST(Story, ALostAnswerIsSoonAskedForAgainAfterACongestion) {
+  const detail::Plan plan{Grid{.blocks = 1}};
+  Surroundings host;
+  NodeContext context{plan, {}, {.name = "m0"}, host};
+  context.congestion_anywhere.rtt_ms = 5000;
+  Transfer transfer(context, [](const Blob&, const auto& done) { done(); });
+  transfer.set_sources({{"m1", 1}});
+  const auto time_until_asked_again = [&] {
+    const Time began_at = context.now;
+    for (host.pending.clear(); host.pending.empty(); context.now += Timeouts::tick) transfer.tick();
+    return context.now - began_at;
+  };
+  transfer.want(Hash{1, 1}, 100);
+  transfer.ask();
+  time_until_asked_again();
+  context.now += 5s;
+  transfer.on_blob({Hash{1, 1}, Bytes()});
+
+  transfer.want(Hash{2, 2}, 100);
+  transfer.ask();
+  for (int lost = 0; lost < 2; ++lost) {
+    const Duration wait = time_until_asked_again();
+    EXPECT_GT(wait, 5s);
+    EXPECT_LT(wait, 10s);
+  }
+}
+
+TEST(Story, AnUploadGoesOnForAsLongAsItsBytesMove) {
+  struct : LastingPlace {
+    void write(ObjectName, std::vector<Bytes>, std::function<void(std::string)>) override {}
+    void read(std::vector<BlobLocation>,
+              std::function<void(std::optional<std::vector<Blob>>)>) override {
+      std::abort();
+    }
+    std::uint64_t progress() const override { return steps; }
+    void list(std::function<void(std::optional<ObjectSizes>)>) override { std::abort(); }
+    void remove(std::vector<ObjectName>, std::function<void()>) override { std::abort(); }
+    std::uint64_t steps = 0;
+  } place;
+  const detail::Plan plan{Grid{.blocks = 1}};
+  Surroundings host;
+  const Hash shard = add_shard(host.disk, {to_bytes(1)});
+  NodeContext context{plan, {}, {.name = "m0"}, host};
+  Upload upload(context, host, place, Record(), {.parts = {{shard, {{BlockId(0), BlockId(1)}}}}},
+                [] {});
+  for (; !host.pending.empty(); host.pending.pop_front()) host.pending.front()();
+  for (; context.now < 10min; context.now += 1s, ++place.steps) upload.tick();
+  EXPECT_FALSE(upload.result());
+  for (; context.now < 12min; context.now += 1s) upload.tick();
+  EXPECT_TRUE(upload.result());
 }
 
 // The disk reads a blob of 512 kB in a second, and so needs twice its timeout for the shard.

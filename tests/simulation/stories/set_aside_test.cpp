@@ -123,5 +123,136 @@ TEST(SetAside, SoDoesOneThatHoldsAStripe) {
   EXPECT_EQ(story->events["reinstate"], 1);
 }
 
+// The disks of the new machines hang for longer than the grace. All old machines return later.
+TEST(SetAside, OneThatCannotHandThemOverInTimeIsNotLetGo) {
+  Scenario scenario = plain_job(7, 60s);
+  scenario.hardware.spares = 2;
+  scenario.settings.machines = 5;
+  scenario.settings.commit_every = 70;
+  AtRedo at_redo;
+  Story story(scenario, 140, [&](Story& story, const Commit& commit) {
+    lose_a_shard(story, commit);
+    story.world.add_observer(at_redo);
+    at_redo.action = [&story, commit] {
+      replace_the_survivors(story, commit);
+      for (Machine& machine : story.world.machines) {
+        machine.disk.hung = machine.nodes().empty() ? 1 : 0;
+        story.world.timeline.after(25s, [&machine] {
+          machine.disk.hung = 0;
+          if (!machine.up()) machine.boot();
+        });
+      }
+    };
+  });
+  EXPECT_TRUE(story.record().is_done());
+  EXPECT_EQ(story.events["gone:left"], 0);
+  EXPECT_EQ(story.events["reinstate"], 1);
+}
+
+// A job that is not closed has gone back to its input, and a machine has joined it. Then the rest
+// of its first launch dies. After 30 s the old machines are resumed with --unchanged.
+TEST(SetAside, MachinesOfALaterLaunchWaitForAWordAndKeepIt) {
+  Scenario sliding = job_in_stripes(6);
+  sliding.job_time *= 10;
+  for (Scenario scenario : {plain_job(6, 60s), sliding}) {
+    scenario.hardware.draws_tickets = true;
+    scenario.hardware.spares = 1;
+    scenario.settings.machines = 5;
+    AtRedo at_redo;
+    Story story(scenario, 40, [&](Story& story, const Commit& commit) {
+      World& world = story.world;
+      for (Machine* holder : story.holders_of(*commit.parts().front())) holder->lose_power();
+      world.machines.back().boot();
+      world.add_observer(at_redo);
+      at_redo.action = [&world] {
+        world.timeline.after(29s,
+                             [&] { EXPECT_TRUE(world.ledger.coordinator_status()->awaits_word); });
+        for (std::size_t i = 0; i < 5; ++i) {
+          Machine& machine = world.machines[i];
+          world.timeline.after(200ms, [&machine] { machine.lose_power(); });
+          world.timeline.after(30s, [&machine] {
+            machine.is_given_word = true;
+            machine.boot();
+          });
+        }
+      };
+    });
+    EXPECT_TRUE(story.record().is_done());
+    EXPECT_EQ(story.events["reinstate"], 1);
+  }
+}
+
+// Whole fleets of two machines go, one after the other.
+struct Fleets : Observer {
+  void replace(std::size_t pair) const {
+    for (const std::size_t i : {2 * pair, 2 * pair + 1}) {
+      world->machines[i].lose_power();
+      world->machines[i + 2].boot();
+    }
+  }
+  // The second goes once it has round 120 in the record, as its commit or its lasting copy.
+  void on_record(const Record* before, const Record& after) override {
+    const auto& saved = world->settings.has_lasting_place ? after.lasting : after.commit;
+    if (after.lineage.number == 1 && saved && saved->round >= Round(120) && second_loss)
+      world->timeline.after(0s, std::exchange(second_loss, nullptr));
+    if (is_new_lineage(before, after))
+      first_rounds.push_back(after.lineage.first_round.value_or(0));
+  }
+
+  static Scenario scenario() {
+    Scenario scenario = plain_job(6, 60s);
+    scenario.hardware.spares = 4;
+    scenario.settings.machines = 2;
+    return scenario;
+  }
+
+  World* world = nullptr;
+  Action second_loss;
+  std::vector<std::int64_t> first_rounds;
+};
+
+TEST(SetAside, ARestartKeepsWhatTheRedoWouldHaveKept) {
+  Fleets fleets;
+  Story story(Fleets::scenario(), 140, [&](Story& story, const Commit&) {
+    World& world = *(fleets.world = &story.world);
+    world.add_observer(fleets);
+    fleets.replace(0);
+    fleets.second_loss = [&] {
+      fleets.replace(1);
+      world.timeline.after(20s, [&] {
+        ASSERT_EQ(world.ledger.coordinator_status()->state, JobState::paused);
+        Record record = *world.ledger.record();
+        record.start_over = StartOver::on_machines_left;
+        const std::uint64_t version = record.version++;
+        world.ledger.compare_and_swap(version, to_bytes(record), world.now());
+      });
+      for (std::size_t i = 0; i < 4; ++i)
+        world.timeline.after(i < 2 ? 28s : 23s, [&world, i] { world.machines[i].boot(); });
+    };
+  });
+  EXPECT_TRUE(story.record().is_done());
+  EXPECT_EQ(fleets.first_rounds, (std::vector<std::int64_t>{0, 0, 120, 140}));
+}
+
+// The first fleet's lasting copy is lost for good. The second's is only out of reach for 45 s.
+TEST(SetAside, ASecondLastingCopyIsKeptToo) {
+  Fleets fleets;
+  Scenario scenario = Fleets::scenario();
+  scenario.settings.has_lasting_place = true;
+  Story story(scenario, 140, [&](Story& story, const Commit&) {
+    World& world = *(fleets.world = &story.world);
+    world.add_observer(fleets);
+    fleets.replace(0);
+    for (int times = 0; times < 50; ++times) world.lasting.damage();
+    fleets.second_loss = [&] {
+      fleets.replace(1);
+      ++world.lasting.down;
+      world.timeline.after(45s, [&] { --world.lasting.down; });
+    };
+  });
+  EXPECT_TRUE(story.record().is_done());
+  EXPECT_EQ(fleets.first_rounds, (std::vector<std::int64_t>{0, 0, 120}));
+}
+
 }  // namespace
 }  // namespace bw::sim::losses
