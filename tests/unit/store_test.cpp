@@ -98,6 +98,24 @@ TEST_F(StoreTest, ASyncFailsOnceAfterTheDirectoryIsDeleted) {
   EXPECT_TRUE(read_one(dir, one.hash) == one.bytes);
 }
 
+// `one` stands for a manifest that names `two`, so its owner does not know to keep `two` meanwhile.
+TEST_F(StoreTest, APackThatVanishesForAMomentIsFoundAgainAndNotDeleted) {
+  OpenStore store(dir);
+  ASSERT_TRUE(store.put(one) && store.put(two) && store.sync());
+  const fs::path pack = dir / storage::numbered_name(storage::pack_prefix, 1);
+  fs::rename(pack, scratch / "away");
+  EXPECT_EQ(store.lacking({one.hash}), Hashes{one.hash});
+  store.store->keep_only({one.hash});
+  EXPECT_FALSE(store.sync());
+  fs::rename(scratch / "away", pack);
+  store.store->keep_only({one.hash});
+  EXPECT_EQ(store.lacking({one.hash, two.hash}), Hashes());
+  EXPECT_TRUE(store.sync());
+  store.store->keep_only({});
+  EXPECT_TRUE(store.sync());
+  EXPECT_FALSE(fs::exists(pack));
+}
+
 TEST_F(StoreTest, ASyncFailsAfterAPackIsCutShortEvenIfMoreWasPutSince) {
   OpenStore store(dir);
   ASSERT_TRUE(store.put(one));

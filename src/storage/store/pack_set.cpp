@@ -48,6 +48,10 @@ void PackSet::scan(PackNumber number) {
 
 bool PackSet::put(std::vector<Blob> blobs) {
   if (growing_) notice_loss(*growing_);
+  for (const Blob& blob : blobs) {
+    // Its owner has fetched it again, and may never ask about it any more.
+    if (in_doubt_.contains(blob.hash) && holds(blob.hash)) in_doubt_.erase(blob.hash);
+  }
   std::unordered_set<Hash, HashBits> taken;
   std::erase_if(
       blobs, [&](const Blob& blob) { return !taken.insert(blob.hash).second || holds(blob.hash); });
@@ -73,6 +77,7 @@ std::optional<Blob> PackSet::get(Hash hash) {
 
 std::vector<Hash> PackSet::lacking(const std::vector<Hash>& hashes) {
   notice_losses();
+  notice_returns();
   if (!std::ranges::all_of(hashes, [&](Hash hash) { return index_.contains(hash); })) {
     if (!is_listed_) load();
     for (const auto& [number, pack] : packs_) {
@@ -83,11 +88,15 @@ std::vector<Hash> PackSet::lacking(const std::vector<Hash>& hashes) {
   const bool is_all_indexed = is_listed_ && std::ranges::all_of(packs_, [](const auto& entry) {
                                 return entry.second.is_indexed;
                               });
+  const bool has_any_vanished =
+      std::ranges::any_of(packs_, [](const auto& entry) { return entry.second.has_vanished; });
   for (const Hash hash : hashes) {
     in_doubt_.erase(hash);
+    missed_.erase(hash);
     if (holds(hash)) continue;
     absent.push_back(hash);
     if (index_.contains(hash) || !is_all_indexed) in_doubt_.insert(hash);
+    if (has_any_vanished) missed_.insert(hash);
   }
   return absent;
 }
@@ -103,11 +112,14 @@ bool PackSet::sync() {
 }
 
 void PackSet::keep_only(const std::vector<Hash>& hashes) {
+  notice_returns();
   if (std::ranges::any_of(hashes, [&](Hash hash) { return in_doubt_.contains(hash); })) return;
   in_doubt_.clear();
+  const std::set<Hash> missed = std::exchange(missed_, {});
   Index kept(std::min(hashes.size(), index_.size()));
   std::map<PackNumber, std::uint64_t> live_bytes;
   for (const Hash hash : hashes) {
+    if (missed.contains(hash)) missed_.insert(hash);
     auto entry = index_.extract(hash);
     if (!entry) continue;
     live_bytes[entry.mapped().pack] += pack_header_bytes + entry.mapped().extent.bytes;
@@ -128,6 +140,7 @@ void PackSet::keep_only(const std::vector<Hash>& hashes) {
   std::uint64_t wasted_bytes = 0;
   std::uint64_t moving_bytes = 0;
   for (const auto& [number, pack] : packs_) {
+    if (pack.has_vanished) continue;
     const std::uint64_t live = live_bytes[number];
     if (live == 0) {
       dead.push_back(number);
@@ -208,6 +221,7 @@ void PackSet::notice_loss(PackNumber number) {
   if (same) return;
   // Another file under the pack's name may still hold our blobs, but each must be verified again.
   pack = Pack{.identity = found.value_or(FileStatus{}), .bytes = pack.bytes, .inherited = true};
+  pack.has_vanished = !found;
   if (!found) return;
   names_synced_ = false;
   for (auto& [hash, place] : index_) {
@@ -218,6 +232,22 @@ void PackSet::notice_loss(PackNumber number) {
 void PackSet::notice_losses() {
   for (const auto& [number, pack] : packs_) {
     if (pack.bytes > 0) notice_loss(number);
+  }
+}
+
+// A pack that returns is like one that an earlier process has left.
+void PackSet::notice_returns() {
+  for (auto& [number, pack] : packs_) {
+    const auto found = pack.has_vanished ? status_of(path_of(number)) : std::nullopt;
+    if (!found || !found->regular) continue;
+    pack = Pack{.identity = *found, .bytes = found->bytes, .inherited = true};
+    names_synced_ = false;
+    scan(number);
+    std::erase_if(missed_, [&, is_indexed = pack.is_indexed](Hash hash) {
+      if (is_indexed && !index_.contains(hash)) return false;
+      in_doubt_.insert(hash);
+      return true;
+    });
   }
 }
 
@@ -285,6 +315,7 @@ bool PackSet::append(std::span<const Blob> blobs) {
     pack.bytes = extent.offset + extent.bytes;
     damaged_.erase(extent.hash);
     in_doubt_.erase(extent.hash);
+    missed_.erase(extent.hash);
   }
   pack.identity = pack.writer.status().value_or(pack.identity);
   return true;

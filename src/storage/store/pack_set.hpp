@@ -37,7 +37,8 @@ class PackSet {
     std::uint64_t synced_bytes = 0;
     bool inherited = false;  // this process did not write it
     File writer;  // open until all is synced, since only it is sure to hear of a failed write
-    bool is_indexed = true;  // false if a read failed while it was scanned
+    bool is_indexed = true;     // false if a read failed while it was scanned
+    bool has_vanished = false;  // but may return, as when a mount drops out for a moment
   };
   struct Place {
     PackNumber pack = 0;
@@ -58,6 +59,7 @@ class PackSet {
   void forget_beyond(PackNumber number, std::uint64_t bytes);
   void notice_loss(PackNumber number);
   void notice_losses();
+  void notice_returns();
 
   void read_back(Hash hash);
   void read_some_back(const std::vector<Hash>& hashes);
@@ -88,6 +90,7 @@ class PackSet {
   bool lost_blobs_ = false;  // someone deleted or cut a pack, so the next sync must fail
   std::set<Hash> damaged_;   // likewise: found by reading back, and not written again since
   std::set<Hash> in_doubt_;  // `lacking` has named these, perhaps only because a read failed
+  std::set<Hash> missed_;    // and these while a pack had vanished
 };
 
 }  // namespace bw::storage
