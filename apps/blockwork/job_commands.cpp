@@ -215,18 +215,15 @@ int restart(const Words& words) {
   if (status.missing.empty() && !status.no_room.empty() && !status.awaits_word) {
     throw bw::BadInput("a restart would not help, since " + status.no_room);
   }
-  std::optional<bw::Generation> dropped;  // so that a repeated try cannot drop a later commit
-  bool has_older_copy = false;
+  const bw::Record& paused = status.record.value();
+  const bool has_older_copy = paused.lasting && !paused.is_commit_lasting();
   bw::LedgerClient(job.ledger).amend([&](bw::Record& record) {
-    if (!dropped) has_older_copy = record.lasting && !record.is_commit_lasting();
-    if (record.outcome || !record.has_saved_work() || record.start_over) return false;
-    // Without a commit, a job that was paused for missing blocks has gone back by itself since.
-    if (!record.commit && !status.awaits_word) return false;
-    const bw::Generation saved =
-        (record.commit ? record.commit : record.set_aside.commits.back())->generation;
-    if (!dropped) dropped = saved;
+    // Any later save ends the pause that was seen. It may be the work of another restart.
+    if (record.outcome || !record.has_saved_work() || record.start_over ||
+        record.lineage.saves != paused.lineage.saves)
+      return false;
     record.start_over = bw::StartOver::on_machines_left;
-    return dropped == saved;
+    return true;
   });
   // Machines of another launch may not go on from that copy.
   bw::say(has_older_copy && !status.awaits_word
