@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "known_issue.hpp"
 #include "protocol/launches.hpp"
 
 namespace bw {
@@ -115,6 +116,17 @@ TEST(Resuming, ALauncherThatRunsAgainPassesTheGateButClearsNoFailure) {
     facts.runs_again = true;
     EXPECT_EQ(decide_course(facts), course);
   }
+}
+
+TEST(Resuming, ARestoredLedgerThatLacksOnlyARecoveryIsAccepted) {
+  Record recovered = committed();
+  ++recovered.version;
+  LaunchFacts facts = resume_after(recovered);
+  facts.ticket = Ticket();
+  ASSERT_EQ(decide_course(facts), go_on);
+  facts.record = committed();
+  known_issue("a-restored-ledger-with-the-last-commit-is-refused",
+              [&] { EXPECT_EQ(decide_course(facts), go_on); });
 }
 
 TEST(Resuming, ALedgerThatHasGoneBackIsRefusedUnlessTheUserDropsTheWork) {

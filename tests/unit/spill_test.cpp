@@ -150,6 +150,11 @@ TEST_F(Spilling, AFullDiskLosesNothingAndIsReportedOnceItHasLasted) {
   is_full = false;
   time = spiller.blocked_until().value();
   make_room();
+  // The worker gets one tick in which to report that, before its next callback.
+  EXPECT_TRUE(spiller.lasting_error().empty() && is_spilled(3));
+  EXPECT_EQ(spiller.blocked_until(), time + Timeouts::tick);
+  time += Timeouts::tick;
+  make_room();
   EXPECT_TRUE(!spiller.blocked_until() && spiller.lasting_error().empty() && is_spilled(3));
 }
 

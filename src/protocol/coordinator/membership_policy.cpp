@@ -271,8 +271,9 @@ void MembershipPolicy::evict_full_stores(const ClusterSnapshot& cluster, Round s
     return;
   const FullStores::Job job{is_finished, cluster.has_outputs(), slowest};
   for (const MachineId machine : full_stores_.review(stores, job, cluster.now)) {
-    standings_.add({Incident::Kind::store_full, cluster.view.member(machine).node.name},
-                   cluster.now);
+    const Member& member = cluster.view.member(machine);
+    const std::string workers = std::to_string(member.worker_group.incarnation.value);
+    standings_.add({Incident::Kind::store_full, member.node.name, {}, workers}, cluster.now);
     change.evict(machine, "cannot write to its disk");
   }
 }

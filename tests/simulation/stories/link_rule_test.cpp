@@ -17,7 +17,7 @@ DeclaredJob one_way_without_sources(const JobShape& shape, Mischief& /*mischief*
   return {detail::plan_of(job)};
 }
 
-// The checkers know of no such flaw, so the run ends as soon as the ledger has the outcome.
+// The checkers know of no such flaw, so the run goes on past their objections.
 TEST(LinkRule, OneThatLacksItsSourcesFailsTheJobAndSaysSo) {
   for (const std::uint32_t machines : {1, 3}) {
     Scenario scenario{.job = {.grid = {.blocks = 3}}, .declare = one_way_without_sources};
@@ -25,8 +25,10 @@ TEST(LinkRule, OneThatLacksItsSourcesFailsTheJobAndSaysSo) {
     scenario.hardware.workers_by_machine.assign(machines, 1);
     scenario.settings.machines = machines;
     sim::Run run(scenario, false);
+    World& world = run.world();
     run.finish();
-    const std::optional<Outcome>& outcome = run.world().ledger.record()->outcome;
+    while (!world.ledger.record()->outcome && world.now() < 1min) world.timeline.run_next();
+    const std::optional<Outcome>& outcome = world.ledger.record()->outcome;
     ASSERT_TRUE(outcome);
     EXPECT_EQ(outcome->kind, OutcomeKind::bad_input);
     EXPECT_NE(outcome->reason.find("`sources_of`"), std::string::npos) << outcome->reason;

@@ -142,7 +142,9 @@ TEST(Story, AnUploadGoesOnForAsLongAsItsBytesMove) {
     std::uint64_t steps = 0;
   } place;
   const detail::Plan plan{Grid{.blocks = 1}};
-  Surroundings host;
+  struct : Surroundings {
+    std::uint64_t random() override { return 1; }
+  } host;
   const Hash shard = add_shard(host.disk, {to_bytes(1)});
   NodeContext context{plan, {}, {.name = "m0"}, host};
   Upload upload(context, host, place, Record(), {.parts = {{shard, {{BlockId(0), BlockId(1)}}}}},

@@ -66,6 +66,15 @@ TEST(MembershipPolicy, FindsEveryReasonForANewEpoch) {
       [](TestCluster& c) { return assess(c, false); });
 }
 
+// The eviction is never recorded, as in a job that is paused.
+TEST(MembershipPolicy, CountsOneLongOutageOfADiskOnce) {
+  TestCluster c;
+  MembershipPolicy policy(c.links, c.standings, Time());
+  c.heartbeats[3].store_failing = true;
+  for (int second = 0; second < 100; ++second, c.pass(1s)) policy.assess(c.snapshot(), {});
+  EXPECT_EQ(c.standings.count(Incident::Kind::store_full, c.context.now), 1);
+}
+
 TEST(MembershipPolicy, StartsOverAsANewJobOnlyWithTwoStoresThatHaveBeenTried) {
   const auto ask = [](StartOver request, int tried) {
     return [=](TestCluster& c) {
