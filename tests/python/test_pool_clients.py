@@ -7,8 +7,7 @@ import os
 import signal
 import subprocess
 
-import pytest
-from harness import blockwork, children, send_signal, wait_until
+from harness import blockwork, send_signal, wait_until
 from pools import kill, start_pool, submit, with_descendants
 from test_pool import gated, open_gate
 
