@@ -129,6 +129,14 @@ TEST(Story, ALostAnswerIsSoonAskedForAgainAfterACongestion) {
   }
 }
 
+TEST(Story, ADiskThatHasFailedOftenMayStillTakeAReplica) {
+  Standings standings;
+  Time now{};
+  for (; standings.count(Incident::Kind::store_full, now) < 4; now += 1s)
+    standings.add({Incident::Kind::store_full, "m1"}, now);
+  EXPECT_EQ(standings.of("m1", Health(), now).replicas, Standing::Replicas::if_no_other);
+}
+
 TEST(Story, AnUploadGoesOnForAsLongAsItsBytesMove) {
   struct : LastingPlace {
     void write(ObjectName, std::vector<Bytes>, std::function<void(std::string)>) override {}
