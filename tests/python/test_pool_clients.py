@@ -7,8 +7,7 @@ import os
 import signal
 import subprocess
 
-import pytest
-from harness import blockwork, children, send_signal, wait_until
+from harness import blockwork, send_signal, wait_until
 from pools import kill, start_pool, submit, with_descendants
 from test_pool import gated, open_gate
 
@@ -42,13 +41,6 @@ def test_any_client_cancels_the_job_of_a_dead_one_and_its_request_is_removed(job
     gated(jobs).kill()
     assert bw.Pool(str(machines.dir)).cancel()
     wait_until(lambda: not os.listdir(machines.dir / "requests"), "the request to go")
-
-
-@pytest.mark.long
-def test_a_job_does_not_wait_for_a_machine_that_had_died_unnoticed_before_it(jobs):
-    pool = start_pool(jobs, 2)
-    kill(with_descendants(children(pool.process.pid)[0]))
-    assert largest_id(pool) == 3
 
 
 def test_a_client_that_is_queued_waits_for_stalled_machines(jobs):

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "known_issue.hpp"
 #include "protocol/launches.hpp"
 
 namespace bw {
@@ -117,6 +118,17 @@ TEST(Resuming, ALauncherThatRunsAgainPassesTheGateButClearsNoFailure) {
   }
 }
 
+TEST(Resuming, ARestoredLedgerThatLacksOnlyARecoveryIsAccepted) {
+  Record recovered = committed();
+  ++recovered.version;
+  LaunchFacts facts = resume_after(recovered);
+  facts.ticket = Ticket();
+  ASSERT_EQ(decide_course(facts), go_on);
+  facts.record = committed();
+  known_issue("a-restored-ledger-with-the-last-commit-is-refused",
+              [&] { EXPECT_EQ(decide_course(facts), go_on); });
+}
+
 TEST(Resuming, ALedgerThatHasGoneBackIsRefusedUnlessTheUserDropsTheWork) {
   Record other_run = placed();
   other_run.run = RunId(8);
@@ -129,6 +141,12 @@ TEST(Resuming, ALedgerThatHasGoneBackIsRefusedUnlessTheUserDropsTheWork) {
   const std::vector<Row> table = {
       {"went on elsewhere", committed(), committed(committed()), false, go_on, go_on},
       {"not mounted", committed(), {}, false, ledger_lacks_seen_save, ledger_lacks_seen_save},
+      {"not mounted, after an outage with only a commit that is set aside",
+       ended(OutcomeKind::outage, set_aside(committed())),
+       {},
+       false,
+       ledger_lacks_seen_save,
+       ledger_lacks_seen_save},
       {"restored", committed(committed()), committed(), false, ledger_lacks_seen_save,
        ledger_lacks_seen_save},
       {"lacks the end", finished(), committed(), true, ledger_lacks_seen_save,
