@@ -1,5 +1,8 @@
 """A try to connect is not given up while its answer may only be slow."""
 
+import pytest
+from cluster import alive
+
 # Each connection's first packets are lost for 2 s, so a try is answered only if it outlasts a round trip of as much.
 RULES = """table ip far {
     set opening { type ipv4_addr . inet_service; flags dynamic, timeout; size 65535; }
@@ -21,5 +24,20 @@ def test_machines_work_together_although_every_connection_takes_two_seconds(clus
         machine.host.run("nft -f -", input=RULES)
     cluster.start()
     cluster.wait_for_commit()
+    cluster.release()
+    cluster.finish()
+
+
+@pytest.mark.long
+def test_an_evicted_machine_joins_again_although_every_connection_now_takes_two_seconds(cluster, drill):
+    machines = list(cluster.build(drill).start())
+    cluster.wait_for_commit()
+    far = cluster.follower()
+    for machine in machines:
+        machine.host.run("nft -f -", input=RULES)
+    heal = cluster.network.partition([far.host], cluster.hosts_besides(far), verdict="reject with tcp reset")
+    cluster.wait_until_lost(far)
+    heal()
+    cluster.wait_for(lambda status: far.name in alive(status))
     cluster.release()
     cluster.finish()

@@ -60,10 +60,15 @@ std::unique_ptr<Connection> TcpTransport::connect(const Destination& to, OnBroke
   Dialer::Target target = target_for(to, timeouts_);
   // Packets were sent that way just now, so if there is no answer again, it is not for being cold.
   const auto broken = broke_at_.find(to.host);
-  if (broken == broke_at_.end() || Clock::now() - broken->second > Timeouts::path_goes_cold)
-    target.cold_timeout = timeouts_.first_contact();
-  auto on_end = [this, host = to.host, on_broken = std::move(on_broken)](std::string_view why) {
-    broke_at_[host] = Clock::now();
+  const bool is_cold =
+      broken == broke_at_.end() || Clock::now() - broken->second > Timeouts::path_goes_cold;
+  if (is_cold) target.cold_timeout = timeouts_.first_contact();
+  // But the answer may only be slow. So the failure of a short try is not remembered, or all later
+  // tries would be short too, and that host would never be reached again.
+  const Clock::time_point counts_from = Clock::now() + (is_cold ? 0s : Timeouts::path_goes_cold);
+  auto on_end = [this, host = to.host, counts_from,
+                 on_broken = std::move(on_broken)](std::string_view why) {
+    if (Clock::now() >= counts_from) broke_at_[host] = Clock::now();
     on_broken(why);
   };
   return std::make_unique<TcpConnection>(
