@@ -16,6 +16,18 @@ A process group of their own would spare the programs from `timeout`, but not fr
 Nor can a worker undo only the callback that the signal has struck, and call it again. The program may have had the signal first, so an earlier callback may be the spoiled one, and its messages have left by then.
 The job would need a consistent copy of all blocks that is older than the signal, and that is what a commit is. So this stays open, and costs at most the work since the last commit.
 
-**To avoid it.** Signal only the launcher, as `timeout --foreground` does. Under Slurm, keep the `--signal` line of `examples/job.sbatch`.
+We signalled every process of a job on two machines in round 151, with `--grace 5`, once for each cell. The table has the round that was saved.
+
+| each callback | `--commit 10000000` | `auto` | `every` |
+| --- | --- | --- | --- |
+| sleeps for 0.05 s | 153 | 152 | 152 |
+| runs `sleep 0.05` | 2 | 143 | 151 |
+| runs a shell that ignores SIGTERM and sleeps as long | 1 | 151 | 152 |
+| runs no program, but outlasts the grace in that round | none | 103 | 150 |
+
+So it would not be enough to make programs ignore the signal: a worker cannot know that one has. And the test's first case, whose program outlasts the grace, asks for more than a job without programs gets. Its second asks only for promise 60.
+A copy before every callback is too dear for a default. To serialize a state of 64 MB took 51 ms on a busy host, where a callback that adds 1 to each cell took 2.4 ms.
+
+**To avoid it.** Give `--commit every`, or signal only the launcher, as `timeout --foreground` does. Under Slurm, keep the `--signal` line of `examples/job.sbatch`.
 
 **Test.** `test_child_processes.py::test_sigterm_to_every_process_saves_a_job_whose_callbacks_run_programs`, which is expected to fail.

@@ -112,16 +112,18 @@ job.run()
 
 
 @pytest.mark.known_issue("sigterm-to-every-process-loses-work-if-callbacks-run-programs")
-def test_sigterm_to_every_process_saves_a_job_whose_callbacks_run_programs(jobs, script):
+@pytest.mark.parametrize("program", ["exec sleep 1000", "until [ -e signalled ]; do sleep 0.05; done"],
+                         ids=["outlasts the grace", "would end within it"])
+def test_sigterm_to_every_process_saves_a_job_whose_callbacks_run_programs(jobs, script, program):
     dir = jobs.folder / "job"
-    job = jobs.spawn([sys.executable, script("""
+    job = jobs.spawn([sys.executable, script(f"""
 import os, subprocess, time
 import blockwork as bw
 def count(number):
     if os.path.exists("waiting") and number < 150:
         time.sleep(0.2)  # so that the job cannot catch up
     elif number == 150 and not os.path.exists("waiting"):
-        subprocess.run(["sh", "-c", "echo $$ > waiting; exec sleep 1000"])
+        subprocess.run(["sh", "-c", "echo $$ > waiting; {program}"])
     return number + 1
 job = bw.Job(blocks=1)
 job.load(lambda: 0, rereadable=True)
@@ -133,6 +135,7 @@ job.run()
     note = jobs.folder / "waiting"
     child = int(wait_until(lambda: note.exists() and note.read_text(), "the child"))
     send_signal([job.process.pid, *set(job.processes()) - {job.process.pid}, child], signal.SIGTERM)
+    (jobs.folder / "signalled").touch()
     assert job.wait() == 1 and (job.status()["committed_round"] or 0) >= 150, job.stderr
 
 
