@@ -9,6 +9,7 @@
 #include "job/program_dir.hpp"
 #include "job/sequence_dir.hpp"
 #include "launcher/gate.hpp"
+#include "launcher/resources.hpp"
 #include "status/status.hpp"
 #include "storage/permissions.hpp"
 
@@ -18,6 +19,13 @@ namespace {
 // Of a program that runs several jobs, that of the latest.
 bw::JobDir latest_job_in(const std::string& path) {
   return bw::JobDir(bw::jobs_in(bw::job_or_latest_of_pool(path)).back());
+}
+
+void override_memory(const std::string& size) {
+  const std::array words{"blockwork", "--memory", size.c_str()};
+  const std::uint64_t bytes =
+      bw::RunOptions::parse(words.size(), words.data()).memory_bytes.value();
+  setenv(bw::resumed_memory_variable, std::to_string(bytes).c_str(), /*replace=*/1);
 }
 
 // The directory may have been moved away, and its name given to another job.
@@ -160,6 +168,9 @@ int resume(const Words& words) {
   app.add_flag_callback(
       "--any-order", [] { setenv(bw::any_order_variable, "1", 1); },
       "your word that what a refusal names, such as a set's order, cannot change the answer");
+  app.add_option_function<std::string>("--memory", override_memory,
+                                       "for each machine, in place of what the job was given")
+      ->type_name("SIZE");
   parse(app, words);
 
   const bw::JobDir dir = dir_to_resume(path);

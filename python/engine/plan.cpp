@@ -146,6 +146,8 @@ nb::class_<Job> bind_plan(nb::module_& module) {
            })
       .def("call_site", [](Job& job, const std::string& site) { job.plan().call_site = site; })
       .def("block_memory", [](Job& job, std::uint64_t bytes) { job.block_memory(bytes); })
+      .def("reader_memory",
+           [](Job& job, std::uint64_t bytes) { job.plan().reader_memory_bytes = bytes; })
       .def("load", load, "make"_a, "files"_a.none())
       .def("load_nothing",
            [](Job& job) { job.load([] { return State(nb::none()); }, bw::Rereadable()); })

@@ -20,18 +20,22 @@ std::uint64_t room_for_blocks(std::uint64_t limit, const detail::Plan& plan, con
   constexpr std::uint64_t bytes_per_process = 3 << 20;
   const std::uint64_t machines = file.machines;
   const std::uint64_t program = resident_size("/proc/self").bytes() / (file.node ? 1 : machines);
-  const std::uint64_t base = program + bytes_per_process * (file.processes + 1);
   const std::uint64_t busy_workers = std::min<std::uint64_t>(
       file.processes, (plan.decomposition.block_count() + machines - 1) / machines);
+  // In a job that slides, each worker may have a window of its own.
+  const std::uint64_t readers =
+      (plan.slide ? file.processes : busy_workers) * plan.reader_memory_bytes;
+  const std::uint64_t base = program + bytes_per_process * (file.processes + 1) + readers;
   const std::uint64_t blocks = busy_workers * copies_of_block * plan.block_memory_bytes;
   if (base + blocks <= limit) return limit - base;
   // The program's own size varies a little from run to run, so there is a margin: the figure in the
   // message must be enough for the next run.
-  const std::uint64_t needed = base + blocks + program / 16;
+  const std::uint64_t needed = base + blocks + (program + readers) / 16;
   throw BadInput(fmt::format(
       "this job needs --memory {} or more on each machine, but has {}: {} for the program and its "
-      "{} workers{}",
+      "{} workers{}{}",
       format_size(needed), format_size(limit), format_size(base), file.processes,
+      readers > 0 ? ", each with its own reader of remote input" : "",
       blocks > 0 ? fmt::format(", and {} for the blocks that they run", format_size(blocks)) : ""));
 }
 
@@ -50,6 +54,7 @@ void fit_in_memory(Settings& settings, const detail::Plan& plan, const RunOption
   lower(settings.output_window_bytes, memory / 32, 2 << 20);
   lower(settings.lasting_object_bytes, memory / 128, 1 << 20);
   lower(settings.max_group_bytes, memory / file.processes / 16, 1 << 20);
+  lower(settings.max_merged_bytes, room, memory / 8);
   if (!plan.slide) return;
   // A task's input and its results are copied on their way between the node and a worker.
   const std::uint64_t per_worker = (copies_of_block + 1) * plan.block_memory_bytes;

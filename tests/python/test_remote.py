@@ -132,6 +132,15 @@ def test_a_remote_array_gives_the_right_answer_through_a_death(analyse, source):
     assert "cannot be watched" not in job.stderr
 
 
+def test_a_job_is_refused_if_its_memory_has_no_room_for_a_reader_beside_each_worker(analyse):
+    job = analyse(SOURCES["fsspec"], f"""
+        for processes in 1, 24:
+            bw.reduce(u, "mean", ["y", "x"], blocks=dict(time={STEPS}), processes=processes, memory="600M")
+            print(processes)
+        """)
+    assert job.stdout == "1\n" and "24 workers, each with its own reader of remote input" in job.stderr, job.stderr
+
+
 # The array lies in an object of the script's own, and is not declared as input.
 REPLACING = f"""
 class Model:

@@ -511,6 +511,7 @@ class Job(StatisticsSteps, OutputSteps, AlgorithmSteps, SlidingSteps):
         self._compare_dimensions_in_last_step(reachable)
         with job_input:
             self._last_check.declare(self._plan, self.grid, job_input)
+            self._plan.reader_memory(job_input.reader_bytes)
             # The machines of one launch must agree on the orders. On one host, only a resume compares them.
             rest = (_identity.hash_of_code(), job_input.identity, self._identity, _node.options() and orders,
                     of_own_code)

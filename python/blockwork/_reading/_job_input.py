@@ -135,6 +135,10 @@ class JobInput(contextlib.AbstractContextManager):
     def needs_last_step(self) -> bool:
         return self._remote.can_change_unseen
 
+    @property
+    def reader_bytes(self) -> int:
+        return self._remote.reader_bytes
+
     def check_remote(self) -> None:
         """The engine cannot compare what only other libraries can reach."""
         self._remote.check_unchanged()

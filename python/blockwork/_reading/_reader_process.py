@@ -81,6 +81,12 @@ class ReaderProcess:
         with open(f"/proc/{self._process.pid}/stat", "rb") as stat:
             return stat.read().rpartition(b")")[2].split()[11:13]
 
+    def own_bytes(self) -> int:
+        """The memory that it cannot share with another reader. It must be running."""
+        with open(f"/proc/{self._process.pid}/statm", "rb") as statm:
+            resident, shared = map(int, statm.read().split()[1:3])
+        return (resident - shared) * os.sysconf("SC_PAGE_SIZE")
+
     def stop(self) -> None:
         if self._owner == os.getpid():
             self._owner = None

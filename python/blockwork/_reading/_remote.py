@@ -135,6 +135,11 @@ class RemoteInput(contextlib.AbstractContextManager):
         return sorted((place.name, place.stamp, place.whole_stamp) for place in self._places.values())
 
     @property
+    def reader_bytes(self) -> int:
+        """What each worker's reader will take, if it needs one. The script's own has opened the same arrays."""
+        return self._reader.own_bytes() if self._places else 0
+
+    @property
     def can_change_unseen(self) -> bool:
         """Whether a change can escape the check after each read, as one of a chunk that was read earlier does."""
         return bool(self._read_unseen) or any(place.whole_stamp not in ("", place.stamp)
