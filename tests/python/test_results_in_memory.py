@@ -4,15 +4,20 @@ import re
 import sys
 
 from footprint import Footprint
-from harness import BLOCKWORK
+from harness import BLOCKWORK, wait_until
 
 TABLES = """
-import operator, time
+import operator, os, time
 import blockwork as bw, numpy as np
+
+def load(block):
+    while not os.path.exists("measured"):  # or a job that stops may be gone before its first measurement
+        time.sleep(0.01)
+    return block.id
 
 job = bw.Job(blocks={blocks})
 job.self_contained()
-job.load(lambda block: block.id, rereadable=True)
+job.load(load, rereadable=True)
 tables = [job.merge(lambda id: np.ones(0 if id else {megabytes} << 17), lambda a, b: max(a, b, key=len))
           for _ in range({merges})]
 job.each(lambda _, block: time.sleep(0.2) or sum(block.get(table).sum() for table in tables))
@@ -22,9 +27,13 @@ print(job.run().get(total) >> 17)
 
 
 def run(jobs, path, processes):
+    (jobs.folder / "measured").unlink(missing_ok=True)
     options = f"--processes {processes} --memory 260M --commit every --dir job{processes}"
     job = jobs.spawn([sys.executable, path, *options.split()], jobs.folder / f"job{processes}")
-    assert Footprint(job.process).peak_mb() <= 260
+    footprint = Footprint(job.process)
+    wait_until(footprint.has_measured, "a measurement")
+    (jobs.folder / "measured").touch()
+    assert footprint.peak_mb() <= 260
     return job
 
 
