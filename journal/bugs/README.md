@@ -5,14 +5,16 @@ the attempts that failed, its test, what a reviewer tried against the fix, and t
 and by how likely a user is to meet it.
 The open ones are the [known issues](../../README.md#known-issues). `tools/bug_index.py` writes this page.
 
-Of 941 bugs, 923 are fixed and 18 are open.
+Of 1003 bugs, 985 are fixed and 18 are open.
 
 ## A replica counts only on evidence, and a job is done only when its own output is published
 
 | bug | kind | rank | state |
 | --- | --- | --- | --- |
+| [A restored ledger that has the last commit is refused if it lacks a later recovery](a-restored-ledger-with-the-last-commit-is-refused.md) | broken promise | 3 | open |
 | [A holder that the user has declared stopped can still overwrite a file of `finish`](a-holder-that-was-declared-stopped-overwrites-a-file-of-finish.md) | wrong answer | 4 | open |
 | [A finished job that was run again on new machines exited with 0 and wrote nothing](a-job-that-is-run-again-exits-0-with-no-output.md) | wrong answer | 1 | fixed |
+| [A moment in which the stores cannot be found loses the commit](a-moment-of-stale-handles-loses-the-commit.md) | lost data | 1 | fixed |
 | [A resume without its ledger deleted a result that had not been delivered](absent-ledger-deletes-an-undelivered-result.md) | lost data | 1 | fixed |
 | [Committed output had one copy on local machines](committed-output-has-only-one-copy.md) | lost data | 1 | fixed |
 | [A folder that one of the job's machines exported held the only copy of its output](exported-disk-holds-the-only-copy.md) | lost data | 1 | fixed |
@@ -31,7 +33,10 @@ Of 941 bugs, 923 are fixed and 18 are open.
 | [A holder that had been given up on woke, and removed staged pieces that the commit covered](a-holder-that-wakes-removes-the-pieces-of-the-commit.md) | lost data | 2 | fixed |
 | [A sound disk that needed over 30 s to read one shard counted as hung](a-large-shard-looks-like-a-hung-disk.md) | broken promise | 2 | fixed |
 | [A new fleet gave up a lasting copy that it was still downloading](a-lasting-copy-is-dropped-while-it-is-downloaded.md) | broken promise | 2 | fixed |
+| [A lasting copy is never made over a slow link to its bucket](a-lasting-copy-is-never-made-over-a-slow-link.md) | broken promise | 2 | fixed |
+| [A machine of a later launch that is left alone drops a commit that is set aside](a-late-machine-drops-a-commit-that-is-set-aside.md) | lost data | 2 | fixed |
 | [A machine that joined late held the replicas of its own rack](a-late-machine-holds-the-replicas-of-its-own-rack.md) | broken promise | 2 | fixed |
+| [A machine that has run out of time leaves with status 0, though its disk is still needed](a-leaver-that-is-out-of-time-takes-a-needed-copy-along.md) | lost data | 2 | fixed |
 | [A result that was lost before it was delivered stranded a commit that was still whole](a-lost-result-strands-a-whole-commit.md) | lost data | 2 | fixed |
 | [A piece of output that a file server or an object store had lost was not made again](a-lost-staged-piece-is-not-made-again.md) | lost data | 2 | fixed |
 | [`--commit auto` made no commit in a loop whose blocks do not wait for each other](auto-never-commits-a-loop-without-messages.md) | broken promise | 2 | fixed |
@@ -41,9 +46,11 @@ Of 941 bugs, 923 are fixed and 18 are open.
 | [An etcd member whose disk had been rolled back voted, and commits were lost](old-etcd-disk-votes-and-loses-commits.md) | lost data | 2 | fixed |
 | [One damaged etcd member blocked every resume](one-damaged-etcd-member-blocks-the-resume.md) | lost data | 2 | fixed |
 | [A passing read error paused the job for good](passing-read-error-pauses-the-job-for-good.md) | hang | 2 | fixed |
+| [`blockwork restart` drops commits that the job would have kept by itself](restart-drops-the-commits-that-are-set-aside.md) | lost data | 2 | fixed |
 | [A restored ledger was accepted by machines that had lost their power](restored-ledger-is-accepted-after-a-loss-of-power.md) | lost data | 2 | fixed |
 | [A restored ledger was accepted once others had made more commits on it](restored-ledger-overtakes-the-right-one.md) | lost data | 2 | fixed |
 | [After congestion, a result got one replica though a second disk worked](result-with-one-replica-after-congestion.md) | broken promise | 2 | fixed |
+| [`blockwork status` on a backup of a store keeps it from being restored](status-on-a-backup-makes-it-unrestorable.md) | broken promise | 2 | fixed |
 | [A job gave up its commit while both holders were behind a slow link](a-commit-is-dropped-while-its-holders-are-slow.md) | broken promise | 3 | fixed |
 | [A commit is logged that the ledger never took](a-commit-is-logged-that-the-ledger-never-took.md) | broken promise | 3 | fixed |
 | [A failed listing at a node's start hid its store for good](a-failed-listing-hides-a-store-for-good.md) | hang | 3 | fixed |
@@ -54,9 +61,11 @@ Of 941 bugs, 923 are fixed and 18 are open.
 | [If only the plan state is lost, the status names the wrong holders](a-lost-plan-state-is-reported-as-all-blocks.md) | broken promise | 3 | fixed |
 | [Under `--jobs-dir` or Slurm, a result that was lost with its only holder still stranded the commit](a-lost-result-strands-the-commit-of-a-program.md) | lost data | 3 | fixed |
 | [A machine that stood by for room missed a job that ended at once](a-machine-that-stands-by-misses-a-job-that-ends-at-once.md) | broken promise | 3 | fixed |
+| [A pool's last machine runs rounds on the only copy of input that is not re-readable](a-pools-last-machine-runs-on-the-only-copy-of-its-input.md) | broken promise | 3 | fixed |
 | [A lost replica is not made again for over a minute after two disk faults](a-replica-is-not-made-again-after-two-disk-faults.md) | broken promise | 3 | fixed |
 | [Under a long failure timeout, a job goes back although a holder has restarted](a-restarted-holder-is-not-awaited-under-a-long-timeout.md) | broken promise | 3 | fixed |
 | [A resume was taken for the word that a stalled holder is stopped, before the user knew of one](a-resume-is-taken-for-the-word-that-a-holder-is-stopped.md) | wrong answer | 3 | fixed |
+| [A second lasting copy that is out of reach is deleted](a-second-lasting-copy-out-of-reach-is-deleted.md) | lost data | 3 | fixed |
 | [A second loss forgot its commit, although the holders returned](a-second-loss-forgets-its-commit.md) | lost work | 3 | fixed |
 | [A resume gave up a result because the ledger had been silent](a-silent-ledger-makes-a-resume-give-up-a-result.md) | broken promise | 3 | fixed |
 | [A file that `finish` writes could be of a result that had been withdrawn](a-stalled-finish-writes-a-withdrawn-result.md) | wrong answer | 3 | fixed |
@@ -79,8 +88,10 @@ Of 941 bugs, 923 are fixed and 18 are open.
 | [A restored ledger was accepted if it lacked only the last half second](restored-ledger-is-accepted-within-the-copys-lag.md) | lost data | 3 | fixed |
 | [Under Slurm, a resume without the result's only holder failed, though the commit was there](slurm-ends-a-resume-before-it-gives-up-a-result.md) | lost data | 3 | fixed |
 | [A loss of power brought back the staging area of a finished job](staging-area-comes-back-after-a-loss-of-power.md) | broken promise | 3 | fixed |
+| [Two `blockwork restart` for one pause drop a sound lasting copy](two-restarts-at-once-drop-a-sound-lasting-copy.md) | lost data | 3 | fixed |
 | [Under Slurm, a result's only holder that is resumed without its store strands the commit](under-slurm-a-lost-shared-store-strands-the-commit.md) | lost data | 3 | fixed |
 | [A coordinator that waited for a second store kept out two machines that could have begun](waiting-coordinator-keeps-out-two-that-could-begin.md) | hang | 3 | fixed |
+| [The lasting copy stays if the publisher dies just after publishing](the-lasting-copy-stays-if-the-publisher-dies.md) | broken promise | 5 | fixed |
 
 ## Missing or changed input is never taken for data
 
@@ -120,14 +131,18 @@ Of 941 bugs, 923 are fixed and 18 are open.
 | [A Zarr 2 store on a web server was refused as changed](zarr-2-on-the-web-is-refused-as-changed.md) | broken promise | 1 | fixed |
 | [A few seconds of 503s failed a job whose store was read by fsspec](503s-fail-a-job-that-fsspec-reads.md) | broken promise | 2 | fixed |
 | [A forecast that was older than the script, and was renamed into place, got the old dates](a-forecast-that-is-renamed-into-place-gets-the-old-dates.md) | wrong answer | 2 | fixed |
+| [A replaced forecast got the old dates, if those were no dimension](a-forecast-with-steps-gets-the-old-dates.md) | wrong answer | 2 | fixed |
 | [A grid in which no cell had a position gave an empty catalog](a-grid-without-positions-gives-an-empty-catalog.md) | wrong answer | 2 | fixed |
 | [A script took unchanged input for changed after a job that only one machine had survived](a-job-after-one-survivor-calls-its-input-changed.md) | broken promise | 2 | fixed |
 | [The census used the first day's mask for all days, if each had its own file](a-mask-in-daily-files-is-that-of-the-first-day.md) | wrong answer | 2 | fixed |
 | [After `ds.uo * ds.mask`, the census turned velocities twice, or took centimetres for metres](a-masked-dataset-is-turned-twice.md) | wrong answer | 2 | fixed |
+| [A pattern leaves out the files that cannot be listed](a-pattern-loses-the-files-that-cannot-be-listed.md) | wrong answer | 2 | fixed |
+| [A pool gave February's mean as January's, since only its client had the opened Dataset](a-pool-does-not-see-the-dataset-that-was-kept.md) | wrong answer | 2 | fixed |
 | [A pool reads a store in the client's memory as empty](a-pool-reads-a-store-in-the-clients-memory-as-empty.md) | wrong answer | 2 | fixed |
 | [A file of h5netcdf that was opened again after a 503 hung its reader](a-repeated-opening-by-h5netcdf-hangs.md) | broken promise | 2 | fixed |
 | [A store that had moved on gave new cells under old months, if time was reduced away](a-replaced-store-passes-once-time-is-reduced-away.md) | wrong answer | 2 | fixed |
 | [A mask that ran the other way was applied by index](a-reversed-mask-is-applied-by-index.md) | wrong answer | 2 | fixed |
+| [A rewritten store passed beneath some formulas, although its Dataset was kept](a-rewritten-store-passes-beneath-a-formula.md) | wrong answer | 2 | fixed |
 | [A short first step in time ended all tracks](a-short-first-step-ends-all-tracks.md) | wrong answer | 2 | fixed |
 | [A fold was not seen after a stride, or along a column](a-thinned-or-transposed-fold-is-not-seen.md) | wrong answer | 2 | fixed |
 | [With an older xarray, a replaced store gave new cells under old dates](an-older-xarray-gets-the-old-dates.md) | wrong answer | 2 | fixed |
@@ -204,10 +219,12 @@ Of 941 bugs, 923 are fixed and 18 are open.
 | [A killed reader of headers had its file called damaged](a-killed-reader-of-headers-blames-its-file.md) | broken promise | 3 | fixed |
 | [A Dataset of NEMO was refused once `nav_lon` was dropped](a-known-grid-is-refused-once-nav-lon-is-dropped.md) | broken promise | 3 | fixed |
 | [A lag of a recent file's field is refused if the script no longer holds the field](a-lag-of-a-forgotten-field-is-refused-as-replaced.md) | broken promise | 3 | fixed |
+| [A call refused to resample another call's lazy result](a-lazy-result-cannot-be-resampled.md) | broken promise | 3 | fixed |
 | [A machine without the result does not say that the input has changed](a-machine-without-the-result-does-not-name-changed-input.md) | broken promise | 3 | fixed |
 | [A map in radians was refused as a second longitude](a-map-in-radians-is-refused-as-a-second-longitude.md) | broken promise | 3 | fixed |
 | [The census used the first day's mask for all days, if it lay in other files than u](a-mask-in-other-daily-files-is-that-of-the-first-day.md) | wrong answer | 3 | fixed |
 | [A mask of 0 and 255 gave an empty catalog](a-mask-of-0-and-255-gives-an-empty-catalog.md) | wrong answer | 3 | fixed |
+| [A pool called every sharded Zarr array of bytes or booleans replaced](a-pool-calls-a-sharded-store-of-bytes-replaced.md) | broken promise | 3 | fixed |
 | [After a recovery, a step read the cells that a later step had written](a-recovery-reads-what-the-job-has-overwritten.md) | wrong answer | 3 | fixed |
 | [A remote store that a package opened for a callback was not watched](a-remote-store-that-a-package-opens-is-not-watched.md) | wrong answer | 3 | fixed |
 | [A remote store that only a callback opened was refused if it grew](a-remote-store-that-grows-under-a-callback-is-refused.md) | broken promise | 3 | fixed |
@@ -223,6 +240,7 @@ Of 941 bugs, 923 are fixed and 18 are open.
 | [A pattern on a web server dropped files whose names have a colon](a-web-pattern-drops-names-with-colons.md) | wrong answer | 3 | fixed |
 | [A writable memory map that callbacks only read could change unseen](a-writable-map-that-callbacks-only-read-is-not-watched.md) | wrong answer | 3 | fixed |
 | [One part of a Zarr array could change unseen while the job filled another](a-zarr-array-that-the-job-fills-in-part-is-not-watched.md) | wrong answer | 3 | fixed |
+| [An append to a long record misses a misplaced file](an-append-to-a-long-record-misses-a-misplaced-file.md) | wrong answer | 3 | fixed |
 | [A Zarr array could change unseen if another host filled a part of it](an-array-that-another-host-fills-is-not-watched.md) | wrong answer | 3 | fixed |
 | [A Zarr array that one host filled and another read was refused as changed](an-array-that-another-host-fills-is-refused.md) | broken promise | 3 | fixed |
 | [A writable memory map that is handed on can change unseen after loading](an-array-that-is-open-for-writing-can-change-after-loading.md) | wrong answer | 3 | fixed |
@@ -272,6 +290,7 @@ Of 941 bugs, 923 are fixed and 18 are open.
 | [`tracks` refuses a CSV with ids such as 3.0, or with empty rows](tracks-refuses-a-csv-with-real-ids-or-empty-rows.md) | lesser fault | 3 | fixed |
 | [`link/../x.nc` named another file than it does for the system](two-dots-after-a-link-name-another-file.md) | wrong answer | 3 | fixed |
 | [Uneven levels, of which one was empty, were refused as an outer join](uneven-levels-are-taken-for-an-outer-join.md) | broken promise | 3 | fixed |
+| [An array of a Zarr store is dropped if it lies behind a link that leads nowhere](a-zarr-array-behind-a-dead-link-is-dropped.md) | wrong answer | 4 | fixed |
 
 ## A file is replaced only if a job wrote it, and all outputs are published or none
 
@@ -336,6 +355,7 @@ Of 941 bugs, 923 are fixed and 18 are open.
 | [A failed write while NetCDF closed a file crashed the writer](a-failed-write-while-netcdf-closes-crashes-the-writer.md) | crash | 3 | fixed |
 | [In C++, a field that is declared with the attributes of a packed variable is unpacked twice](a-field-written-in-cpp-is-unpacked-twice.md) | wrong answer | 3 | fixed |
 | [A policy that forbids only the output's own key is noticed only when the job is done](a-forbidden-key-is-noticed-only-at-the-end.md) | lesser fault | 3 | fixed |
+| [A job that is killed as it starts replaces a later job's output when it is resumed](a-job-that-is-killed-as-it-starts-replaces-a-later-output.md) | lost data | 3 | fixed |
 | [An append takes a late snapshot for one without eddies](a-late-snapshot-passes-for-one-without-eddies.md) | wrong answer | 3 | fixed |
 | [A holder that returns alone does not say that the output was published elsewhere](a-lone-holder-does-not-say-that-the-output-exists.md) | lesser fault | 3 | fixed |
 | [A machine that woke after the job had ended left staged pieces in the bucket](a-machine-that-wakes-leaves-staged-pieces.md) | broken promise | 3 | fixed |
@@ -343,17 +363,20 @@ Of 941 bugs, 923 are fixed and 18 are open.
 | [Under `blockwork node`, an append with nothing new computes the last one again](a-node-repeats-the-last-append.md) | lesser fault | 3 | fixed |
 | [A staged piece that the store takes after the last clean-up stays in the bucket](a-piece-in-flight-is-left-in-a-bucket.md) | broken promise | 3 | fixed |
 | [A machine whose name another host has taken says that the result is lost](a-replaced-machine-takes-itself-for-a-holder.md) | broken promise | 3 | fixed |
+| [A resume whose ledger has lost the register of editions replaces a later output](a-resume-without-its-register-replaces-a-later-output.md) | lost data | 3 | fixed |
 | [In C++, real numbers that a program had scaled on purpose were refused](a-scale-of-a-programs-own-is-refused.md) | broken promise | 3 | fixed |
 | [A small result cannot be written if Zarr is set to version 2](a-small-result-follows-zarrs-default-version.md) | broken promise | 3 | fixed |
 | [One stalled reply to the completion of an upload fails the job](a-stalled-completion-is-not-repeated.md) | broken promise | 3 | fixed |
 | [A stalled writer whose ledger was lost replaced the next run's output](a-stalled-writer-of-a-lost-ledger-replaces-the-output.md) | wrong answer | 3 | fixed |
 | [Where deletes have no conditions, `finish` cannot add its array a second time](a-tombstone-that-stays-blocks-an-added-array.md) | broken promise | 3 | fixed |
 | [On NFS, a writer puts back the output that it has replaced](a-writer-puts-back-what-it-has-replaced.md) | broken promise | 3 | fixed |
+| [An append hides a folder of Parquet that was uploaded](an-append-hides-an-uploaded-folder-of-parquet.md) | wrong answer | 3 | fixed |
 | [An append is refused if its catalog is published while it plans](an-append-is-refused-if-its-catalog-changes-as-it-plans.md) | lesser fault | 3 | fixed |
 | [An append leaves the dates out of order](an-append-leaves-the-dates-out-of-order.md) | lesser fault | 3 | fixed |
 | [An atlas for py-eddy-tracker calls a radius in km metres](an-atlas-calls-a-radius-in-km-metres.md) | wrong answer | 3 | fixed |
 | [An attribute's name fails a NetCDF output only after the job has run](an-attributes-name-fails-netcdf-after-the-job.md) | broken promise | 3 | fixed |
 | [A record of 66255f74 that has missing text refuses every append](an-earlier-record-with-missing-text-is-not-extended.md) | broken promise | 3 | fixed |
+| [Each append with nothing new makes another edition](an-idle-append-makes-another-edition.md) | broken promise | 3 | fixed |
 | [In Zarr, an infinity among the missing values leaves the others unmasked](an-infinity-among-missing-values-unmasks-the-others.md) | wrong answer | 3 | fixed |
 | [An output inside another is refused only at the end](an-output-inside-another-is-refused-only-at-the-end.md) | lesser fault | 3 | fixed |
 | [An output inside a Parquet folder is refused only after the job's work](an-output-inside-parquet-is-refused-late.md) | lesser fault | 3 | fixed |
@@ -381,15 +404,17 @@ Of 941 bugs, 923 are fixed and 18 are open.
 | [Two outputs that are one file fail only after the job has run](two-outputs-behind-a-link-fail-late.md) | broken promise | 3 | fixed |
 | [Two runs with one secret removed each other's drafts for ever](two-runs-with-one-secret-remove-each-others-drafts.md) | hang | 3 | fixed |
 | [A field that is written with the `attrs` of a packed variable is unpacked twice](written-field-is-unpacked-twice.md) | wrong answer | 3 | fixed |
+| [A CSV in a bucket is published without a note that is too long](a-csv-in-a-bucket-loses-a-long-note.md) | broken promise | 5 | fixed |
+| [A Parquet catalog that begins before 1582 cannot be extended past that year](a-parquet-record-cannot-be-extended-past-1582.md) | broken promise | 5 | fixed |
 
 ## A job resumes only on its own commit, and what cannot be compared is not assumed equal
 
 | bug | kind | rank | state |
 | --- | --- | --- | --- |
-| [A pool misses a setting that is read indirectly, if its module also holds other state](a-pool-misses-a-setting-beside-a-large-table.md) | wrong answer | 3 | open |
 | [A set of strings that a callback makes itself has another order on a pool, and in a resume](a-set-that-a-callback-makes-has-another-order.md) | unnoticed change | 3 | open |
 | [An undeclared file that is edited during a launch is not noticed](an-undeclared-file-that-is-edited-during-a-launch-is-not-noticed.md) | unnoticed change | 3 | open |
 | [A resume confuses two jobs with one fingerprint if the program skips the first](jobs-with-one-fingerprint-are-confused-if-one-is-skipped.md) | wrong answer | 3 | open |
+| [A call on variables in the order of a set is not resumed](a-call-on-variables-in-the-order-of-a-set-is-not-resumed.md) | broken promise | 4 | open |
 | [Only one machine knew which file a finished job had read, and another gave the old result](a-finished-jobs-notes-were-known-to-one-machine.md) | wrong answer | 1 | fixed |
 | [A resume gives a job the result of one that the script has skipped](a-job-gets-the-result-of-a-skipped-one.md) | wrong answer | 1 | fixed |
 | [A machine whose ledger is mounted late passes for one of the first launch](a-late-mount-gives-the-ticket-of-the-first-launch.md) | wrong answer | 1 | fixed |
@@ -432,6 +457,7 @@ Of 941 bugs, 923 are fixed and 18 are open.
 | [A pool ignores `np.errstate` in a call of the library](a-pool-ignores-the-clients-settings.md) | broken promise | 2 | fixed |
 | [A pool misses a module's setting that is read by `getattr`](a-pool-misses-a-setting-that-is-read-by-getattr.md) | wrong answer | 2 | fixed |
 | [A pool repeats the draws of a generator that a script gave to a module, or that has no name](a-pool-repeats-the-draws-of-a-generator-that-it-cannot-place.md) | wrong answer | 2 | fixed |
+| [Under Slurm, a resume gives one member of an ensemble the result of another](a-resume-under-slurm-gives-a-member-the-result-of-another-folder.md) | wrong answer | 2 | fixed |
 | [A machine that returned stopped a sound script, for a change after its job had finished](a-returning-machine-stops-a-script-for-a-later-change.md) | broken promise | 2 | fixed |
 | [A sampled state was written past the end of its buffer](a-sampled-state-overruns-its-buffer.md) | crash | 2 | fixed |
 | [A script that enters a new folder in each run cannot be resumed](a-script-that-enters-a-new-folder-is-not-resumed.md) | broken promise | 2 | fixed |
@@ -484,6 +510,7 @@ Of 941 bugs, 923 are fixed and 18 are open.
 | [A job whose callback names a `dask.delayed` could not be resumed](a-delayed-call-has-another-fingerprint-each-time.md) | broken promise | 3 | fixed |
 | [A file from the second before the script began could vanish unnoticed](a-file-from-just-before-the-script-may-vanish.md) | wrong answer | 3 | fixed |
 | [Several machines refuse a job that began on one, if its input is on a local disk](a-fleet-refuses-a-job-that-began-on-one-machine.md) | broken promise | 3 | fixed |
+| [A job on another line takes the commit of an unfinished one](a-job-on-another-line-takes-an-unfinished-commit.md) | wrong answer | 3 | fixed |
 | [A job that ended without its notes gave its old result after a change](a-job-that-ends-without-its-notes-gives-its-old-result.md) | wrong answer | 3 | fixed |
 | [What a callback had left in its temporary folder refused a resume](a-leftover-temporary-folder-refuses-a-resume.md) | broken promise | 3 | fixed |
 | [A machine leaves a `--from-start` that it was given too](a-machine-leaves-a-from-start-that-it-was-given-too.md) | broken promise | 3 | fixed |
@@ -495,20 +522,28 @@ Of 941 bugs, 923 are fixed and 18 are open.
 | [A job that names a `numba.stencil` raises a TypeError](a-numba-stencil-fails-the-fingerprint.md) | crash | 3 | fixed |
 | [A package's own start time was taken for a setting](a-packages-own-start-time-is-taken-for-a-setting.md) | broken promise | 3 | fixed |
 | [A pool adds the cells of a strided array in another order](a-pool-adds-a-strided-array-in-another-order.md) | wrong answer | 3 | fixed |
+| [A pool compiles a function of Numba with other values than the client did](a-pool-compiles-a-function-with-other-values.md) | wrong answer | 3 | fixed |
+| [A pool computes afresh what the client has in a cache](a-pool-computes-what-the-client-has-cached.md) | wrong answer | 3 | fixed |
 | [A pool copies a value that a callback compares by its identity](a-pool-copies-a-value-that-is-compared-by-identity.md) | wrong answer | 3 | fixed |
 | [A pool drops an attribute that the script has set on a DataFrame](a-pool-drops-an-attribute-of-a-table.md) | wrong answer | 3 | fixed |
+| [A pool misses a setting that is read indirectly, if its module also holds other state](a-pool-misses-a-setting-beside-a-large-table.md) | wrong answer | 3 | fixed |
 | [A pool refuses a subclass of DataFrame that has `_metadata`](a-pool-refuses-a-subclass-of-dataframe.md) | broken promise | 3 | fixed |
+| [A pool softens a hard mask](a-pool-softens-a-hard-mask.md) | wrong answer | 3 | fixed |
 | [On a busy host, a returning machine's report still stopped a sound C++ job](a-question-to-the-trials-that-comes-in-parts-stops-a-sound-job.md) | broken promise | 3 | fixed |
+| [A build that a ledger refuses spoils its store for the build that began the job](a-refused-build-spoils-its-store-for-the-release.md) | broken promise | 3 | fixed |
 | [A removed file that the job had made again refused a later resume](a-removed-file-that-the-job-made-again-refuses-a-resume.md) | broken promise | 3 | fixed |
 | [One machine's report stops a sound job if each has its own copy of a large file that callbacks read](a-report-about-own-copies-stops-a-sound-job.md) | broken promise | 3 | fixed |
 | [One machine's report of a change stopped a sound job if the others could not examine it](a-report-that-cannot-be-examined-stops-a-sound-job.md) | broken promise | 3 | fixed |
 | [After `--unchanged`, a result without its notes was given whatever changed](a-result-without-notes-is-vouched-for-once-and-for-all.md) | wrong answer | 3 | fixed |
 | [A resume of a C++ job repeats what callbacks of committed rounds append or send](a-resume-runs-callbacks-of-committed-rounds-again.md) | broken promise | 3 | fixed |
+| [A running pool of another version is not refused](a-running-pool-of-another-version-is-not-refused.md) | broken promise | 3 | fixed |
 | [A machine that returns to a C++ job that is not deterministic is refused](a-sample-refuses-a-job-that-is-not-deterministic.md) | broken promise | 3 | fixed |
 | [A script that imports `ipykernel` could not be resumed](a-script-that-imports-ipykernel-cannot-be-resumed.md) | broken promise | 3 | fixed |
 | [A script that began before a `--from-start` joins it with what it had cached](a-script-that-predates-a-from-start-joins-with-its-caches.md) | wrong answer | 3 | fixed |
 | [A search in a `while` loop was taken for a wait](a-search-in-a-while-loop-is-taken-for-a-wait.md) | wrong answer | 3 | fixed |
 | [A script with `PYTHONHASHSEED` could still get two orders of a set](a-seed-does-not-always-give-one-order.md) | wrong answer | 3 | fixed |
+| [A set has another type on a pool](a-set-has-another-type-on-a-pool.md) | wrong answer | 3 | fixed |
+| [A set in an array's attributes, or among a task's arguments, has another order](a-set-in-attributes-or-in-a-graph-has-another-order.md) | wrong answer | 3 | fixed |
 | [A C++ job of half a second took over ten](a-short-cpp-job-waits-for-needless-trials.md) | broken promise | 3 | fixed |
 | [An unchanged C++ job that is not deterministic can still be refused](a-step-that-repeats-a-rare-value-is-refused.md) | broken promise | 3 | fixed |
 | [A resume mixes two captured values, or refuses an unchanged job, if a callback needs a link that it makes](a-trial-does-not-find-the-link-that-it-made.md) | wrong answer | 3 | fixed |
@@ -530,14 +565,20 @@ Of 941 bugs, 923 are fixed and 18 are open.
 | [`--unchanged` did not last after a refusal for a file in the script's new directory](unchanged-does-not-last-in-a-new-working-directory.md) | broken promise | 3 | fixed |
 | [`--unchanged` took a time that grew with the square of a job's files](unchanged-takes-the-square-of-the-files.md) | hang | 3 | fixed |
 | [Notes that could not be read passed for none](unreadable-notes-pass-for-none.md) | wrong answer | 3 | fixed |
+| [A callback that names a delayed value of Dask fails its job](a-callback-that-names-a-delayed-value-fails.md) | crash | 4 | fixed |
+| [A declared file that changes under a job is not named](a-changed-declared-file-is-not-named.md) | broken promise | 4 | fixed |
+| [A loop's variable that holds itself fails the job](a-loops-variable-that-holds-itself-fails-the-job.md) | crash | 4 | fixed |
+| [A machine of a dropped launch exits with 0](a-machine-of-a-dropped-launch-exits-with-0.md) | broken promise | 4 | fixed |
+| [A pool adds the cells of sliding windows in another order](a-pool-adds-sliding-windows-in-another-order.md) | wrong answer | 4 | fixed |
+| [A pool fails on a cached property, `singledispatch`, `numba.vectorize` or a query](a-pool-fails-on-some-ordinary-python.md) | broken promise | 4 | fixed |
 
 ## A program is stopped and resumed as a whole, also under Slurm
 
 | bug | kind | rank | state |
 | --- | --- | --- | --- |
-| [A resumed script reads ahead in a record that `compute` has extended](a-resumed-script-reads-ahead-in-a-record-of-compute.md) | wrong answer | 2 | open |
+| [A resumed script's own code reads ahead in a record that it has extended](a-resumed-script-reads-ahead-in-a-record-of-compute.md) | wrong answer | 2 | open |
 | [SIGTERM to every process loses the work since the last commit if callbacks run programs](sigterm-to-every-process-loses-work-if-callbacks-run-programs.md) | broken promise | 2 | open |
-| [On separate machines, a script cannot be resumed if a job has read its record between two appends](a-script-with-a-job-between-two-appends-is-not-resumed.md) | broken promise | 3 | open |
+| [On separate machines, a script cannot be resumed if a job has written what it read from a record between two appends](a-job-that-writes-between-two-appends-is-not-resumed.md) | broken promise | 4 | open |
 | [A stalled writer of a dropped start replaced the output](a-stalled-writer-of-a-dropped-start-replaces-the-output.md) | wrong answer | 1 | fixed |
 | [The resume that nodes advised ran a program's first job on the commit of its second](advised-resume-of-a-later-job-runs-the-first-on-its-commit.md) | wrong answer | 1 | fixed |
 | [A new run was given the results in an earlier run's `--jobs-dir`](an-old-jobs-dir-feeds-a-new-run.md) | wrong answer | 1 | fixed |
@@ -576,10 +617,13 @@ Of 941 bugs, 923 are fixed and 18 are open.
 | [A script that stops just after an append is not resumed](a-script-is-not-resumed-just-after-an-append.md) | broken promise | 2 | fixed |
 | [A program that had removed its job's directory aborted as it ended](a-script-that-removes-its-job-directory-aborts-at-exit.md) | crash | 2 | fixed |
 | [A script that removes or renames an output which a later job has read cannot be resumed](a-script-that-tidies-its-outputs-cannot-be-resumed.md) | lost data | 2 | fixed |
+| [Under local locks, a new start on another host gets into a script that is running](a-second-host-enters-a-running-script-under-local-locks.md) | lost data | 2 | fixed |
+| [A machine that stalls between two jobs reads the later one's output, and gives the answer](a-stalled-machine-reads-the-output-of-a-later-job.md) | wrong answer | 2 | fixed |
 | [A script failed on a machine that stalled just after it had published a census's catalog](a-stalled-writer-of-a-census-fails-its-script.md) | broken promise | 2 | fixed |
 | [A writer that stalled just after publishing made other machines of its script fail](a-writer-that-stalls-after-publishing-fails-its-script.md) | broken promise | 2 | fixed |
 | [With an old or reused ledger, a resumed script read another run's output](a-wrong-ledger-passes-another-runs-output.md) | wrong answer | 2 | fixed |
 | [An output that a resume writes again with the time of day in it stranded the next job](an-output-with-the-time-of-day-strands-the-next-job.md) | lost data | 2 | fixed |
+| [In a resumed script, Blockwork's calls read ahead in a record of `compute`, or through `open_labels`](calls-read-ahead-in-a-record-of-compute.md) | wrong answer | 2 | fixed |
 | [Ctrl-C in a script's `bw.census` saved nothing](ctrl-c-in-a-python-census-saves-nothing.md) | broken promise | 2 | fixed |
 | [With `--jobs-dir`, no command resumed a later job that had failed](failed-job-with-jobs-dir-cannot-be-resumed.md) | broken promise | 2 | fixed |
 | [The resume of a finished job on wiped nodes never ended](finished-slurm-job-on-wiped-stores-hangs.md) | hang | 2 | fixed |
@@ -627,12 +671,15 @@ Of 941 bugs, 923 are fixed and 18 are open.
 | [A requeued batch script fails at the first of two finished appends](a-requeued-script-fails-at-an-earlier-append.md) | broken promise | 3 | fixed |
 | [A writer with a folder of its own cannot rejoin its script if it was killed just after it had published](a-restarted-writer-takes-its-own-file-for-anothers.md) | broken promise | 3 | fixed |
 | [After `--jobs-dir` is restored to before a `--from-start`, the next one fails](a-restored-jobs-dir-needs-from-start-twice.md) | broken promise | 3 | fixed |
+| [A script cannot be resumed once its bucket has been restored](a-restored-object-is-not-its-jobs-own.md) | broken promise | 3 | fixed |
+| [On one host, a resume exits with 0 after its first job if a register is missing](a-resume-exits-0-if-a-register-is-missing.md) | broken promise | 3 | fixed |
 | [In a resumed script, `compute(append_dim=)` also returned what later calls had appended](a-resumed-append-returns-later-parts-too.md) | wrong answer | 3 | fixed |
 | [A script that ends well in a resume keeps its folder](a-resumed-script-keeps-its-folder.md) | lesser fault | 3 | fixed |
 | [A machine that returned as its script ended took an output on another's disk for gone](a-returning-machine-calls-the-last-output-gone.md) | broken promise | 3 | fixed |
 | [A script that writes a catalog and then appends to it cannot be resumed](a-script-is-not-resumed-after-it-extends-its-own-catalog.md) | broken promise | 3 | fixed |
 | [A script that resumed itself after a stall found its standard input used up](a-script-that-resumes-itself-finds-its-input-used-up.md) | wrong answer | 3 | fixed |
 | [A script that never makes its finished job again is refused, if no later job had begun](a-script-that-skips-its-latest-job-is-refused.md) | broken promise | 3 | fixed |
+| [On separate machines, a script cannot be resumed if a job has read its record between two appends](a-script-with-a-job-between-two-appends-is-not-resumed.md) | broken promise | 3 | fixed |
 | [A script whose forked children have made calls is not resumed](a-script-with-calls-in-children-is-not-resumed.md) | broken promise | 3 | fixed |
 | [A second SIGTERM killed a census that had just stopped waiting for its ledger](a-second-sigterm-takes-the-last-message.md) | broken promise | 3 | fixed |
 | [A slow machine takes a finished append for the same call after it](a-slow-machine-takes-a-finished-append-for-a-later-call.md) | broken promise | 3 | fixed |
@@ -682,6 +729,7 @@ Of 941 bugs, 923 are fixed and 18 are open.
 | [After two calls on two threads, no signal stopped the script](two-calls-at-once-leave-the-script-deaf.md) | hang | 3 | fixed |
 | [Two machines that stalled in turn both finished a script's end](two-leaders-that-stall-in-turn-both-finish.md) | broken promise | 3 | fixed |
 | [After an upgrade, `blockwork node` waited for ever for a healthy ledger](upgraded-node-waits-for-ever-for-its-ledger.md) | hang | 3 | fixed |
+| [A script whose appends draw a map cannot be resumed](a-script-whose-appends-draw-a-map-is-not-resumed.md) | broken promise | 4 | fixed |
 
 ## No other account, and no input file, runs code as the user
 
@@ -720,11 +768,10 @@ Of 941 bugs, 923 are fixed and 18 are open.
 
 | bug | kind | rank | state |
 | --- | --- | --- | --- |
+| [A healthy machine whose link is full of input may be evicted as slow](a-link-that-is-full-of-input-counts-as-slow.md) | broken promise | 3 | open |
 | [A standby that is paused for a moment loses the coordinator's role to the next in line](a-paused-standby-loses-the-role-to-the-next-in-line.md) | broken promise | 3 | open |
-| [A commit that is replaced just before the job's end stays on the disk while the output is written](a-commit-that-is-replaced-just-before-the-end-stays.md) | failed check | 4 | open |
-| [A paused job may go back to its input just as a holder's disk can be read again](a-job-goes-back-just-as-a-disk-can-be-read-again.md) | failed check | 4 | open |
-| [A sliding job on one machine may still say that it waits for room after it has committed again](a-pause-for-room-outlasts-a-commit.md) | failed check | 4 | open |
-| [A repair whose answer was lost waits out a congestion that has ended](a-repair-waits-out-a-congestion-that-has-ended.md) | failed check | 4 | open |
+| [A damaged register is taken for a ledger that does not answer](a-damaged-register-is-waited-for.md) | broken promise | 4 | open |
+| [A job still says "paused" while it restores blocks from a machine on probation](a-job-says-paused-while-it-restores-from-a-machine-on-probation.md) | lesser fault | 4 | open |
 | [A network that dropped large packets was never noticed](black-hole-between-replica-partners-is-never-noticed.md) | hang | 1 | fixed |
 | [A coordinator that could not write the ledger was never replaced](coordinator-that-cannot-write-the-ledger-is-never-replaced.md) | hang | 1 | fixed |
 | [On Debian, `--listen $(hostname)` left the job on one machine](debians-host-name-leaves-the-job-on-one-machine.md) | broken promise | 1 | fixed |
@@ -764,6 +811,7 @@ Of 941 bugs, 923 are fixed and 18 are open.
 | [A holder that failed at once, and was started again and again, kept the sound one from publishing](a-holder-that-keeps-failing-starves-the-sound-one.md) | hang | 3 | fixed |
 | [A holder with an empty disk drew the role to its side, again and again](a-holder-with-an-empty-disk-draws-the-role-to-its-side.md) | hang | 3 | fixed |
 | [A job alternates between a machine that hangs and one that is full](a-job-alternates-between-a-hanging-machine-and-a-full-one.md) | failed check | 3 | fixed |
+| [A replica of the output that cannot be read holds up every repair](a-job-goes-back-just-as-a-disk-can-be-read-again.md) | lost data | 3 | fixed |
 | [A start that is killed while it clears away a failed one leaves an `etcd` that is in the way](a-kill-while-a-failed-start-is-cleared-leaves-etcd.md) | broken promise | 3 | fixed |
 | [A launcher ignored signals while it handed a large report to trials that were busy](a-large-question-to-busy-trials-holds-up-a-stop.md) | hang | 3 | fixed |
 | [A launcher said that a job went on from a commit, although it had gone back to its input](a-launcher-hides-that-the-job-went-back.md) | lesser fault | 3 | fixed |
@@ -787,6 +835,7 @@ Of 941 bugs, 923 are fixed and 18 are open.
 | [A trial of a callback outlives its launcher](a-trial-outlives-its-launcher.md) | broken promise | 3 | fixed |
 | [If all machines get notice and a window outlasts the grace, none is told that it may stop](a-window-that-outlasts-the-grace-gets-no-verdict.md) | failed check | 3 | fixed |
 | [A worker that spun outside any callback stalled the job for ever](a-worker-that-spins-stalls-the-job-for-ever.md) | hang | 3 | fixed |
+| [An evicted machine never joined again over a slow link](an-evicted-machine-never-joins-over-a-slow-link.md) | broken promise | 3 | fixed |
 | [A program waited for ever if a result's only holder was lost just after it had published that](an-unconfirmed-draft-stops-a-program-for-ever.md) | hang | 3 | fixed |
 | [Once all of the sample had died, nobody could outvote a coordinator that was cut off](dead-sample-cannot-outvote-a-coordinator.md) | hang | 3 | fixed |
 | [A fleet that died in `finish` left a job that no later fleet would finish](equal-results-with-staged-pieces-count-as-different.md) | broken promise | 3 | fixed |
@@ -801,6 +850,8 @@ Of 941 bugs, 923 are fixed and 18 are open.
 | [A job that was killed while its etcd started could be neither run again nor resumed](killed-while-own-etcd-starts.md) | broken promise | 3 | fixed |
 | [Machines never joined over a round trip of two seconds](machines-never-join-over-a-round-trip-of-two-seconds.md) | broken promise | 3 | fixed |
 | [The machines outlived a launcher that was stopped while its job was published](machines-outlive-a-launcher-that-is-stopped-while-it-publishes.md) | broken promise | 3 | fixed |
+| [No resume completes a job that died in `finish`, if each finds new disks](no-resume-completes-a-job-whose-refused-result-is-lost.md) | broken promise | 3 | fixed |
+| [One bad machine fails the job while the disks of the others are full](one-bad-machine-fails-a-job-whose-other-disks-are-full.md) | broken promise | 3 | fixed |
 | [After SIGTERM, a job on one machine said that work was lost which it had saved](one-machine-says-that-saved-work-is-lost.md) | broken promise | 3 | fixed |
 | [A worker reopened the engine's own file read-only](own-file-is-reopened-as-the-programs.md) | broken promise | 3 | fixed |
 | [A pause of a minute while etcd started failed the job](pause-while-etcd-starts-fails-the-job.md) | broken promise | 3 | fixed |
@@ -822,12 +873,16 @@ Of 941 bugs, 923 are fixed and 18 are open.
 | [Two bad machines failed a sound job](two-bad-machines-fail-a-sound-job.md) | broken promise | 3 | fixed |
 | [A new worker could outlive its launcher](worker-outlives-its-launcher.md) | broken promise | 3 | fixed |
 | [A worker that /proc did not show hung the job](worker-that-proc-does-not-show-hangs-the-job.md) | hang | 3 | fixed |
+| [A commit that is replaced just before the job's end stays on the disk while the output is written](a-commit-that-is-replaced-just-before-the-end-stays.md) | failed check | 4 | fixed |
 | [Sound machines were evicted for connections that a healed partition had broken](a-healed-partition-is-blamed-on-sound-machines.md) | broken promise | 4 | fixed |
 | [A job went back before its 20 s had passed, although a node had just reached the ledger](a-job-counts-as-deserted-although-a-node-has-taken-over.md) | broken promise | 4 | fixed |
 | [A machine was evicted for hanging in a window that it had just finished](a-machine-is-evicted-as-it-finishes-a-long-window.md) | broken promise | 4 | fixed |
+| [A job may still say that it waits for room after it has gone on](a-pause-for-room-outlasts-a-commit.md) | failed check | 4 | fixed |
+| [A repair whose answer was lost waits out a congestion that has ended](a-repair-waits-out-a-congestion-that-has-ended.md) | failed check | 4 | fixed |
 | [`blockwork restart` said that the job would load its input, and went to the lasting copy](a-restart-names-the-input-but-goes-to-the-copy.md) | wrong message | 4 | fixed |
 | [A job asked for a second machine while two new ones waited to be admitted](a-second-machine-is-asked-for-while-two-are-there.md) | wrong message | 4 | fixed |
 | [A job asked for a second machine while that machine sat out its probation](a-start-waits-out-the-probation-of-its-second-machine.md) | broken promise | 4 | fixed |
+| [While a job is paused, one long outage of a disk is counted several times](one-outage-of-a-disk-counts-several-times-in-a-pause.md) | lesser fault | 4 | fixed |
 
 ## The answer is the analyst's own: states, masks, axes and random numbers
 
@@ -863,6 +918,7 @@ Of 941 bugs, 923 are fixed and 18 are open.
 | [A Dataset in cm/s that was loaded or chunked had another catalog than its files](a-copy-converts-centimetres-unlike-its-files.md) | wrong answer | 2 | fixed |
 | [A long lazy formula takes several times `--memory`](a-long-formula-outgrows-the-memory.md) | crash | 2 | fixed |
 | [`apply` weighted the mean of a box by gaps outside it](a-mean-of-a-box-is-weighted-by-gaps-outside-it.md) | wrong answer | 2 | fixed |
+| [`apply` weighted the mean of some days by all the days of their block](a-mean-of-some-days-is-weighted-by-all-of-a-block.md) | wrong answer | 2 | fixed |
 | [A file that the script had just written was refused as replaced](a-new-file-is-refused-as-replaced.md) | broken promise | 2 | fixed |
 | [After a reduction by Dask, masked land counted as 0 or as its fill value](a-reduction-by-dask-loses-the-mask.md) | wrong answer | 2 | fixed |
 | [A job over a filter that was applied many times never starts](a-repeated-lazy-filter-never-starts.md) | hang | 2 | fixed |
@@ -917,6 +973,7 @@ Of 941 bugs, 923 are fixed and 18 are open.
 | [Fields were matched upside down if their 1-D latitude was no index](a-latitude-that-is-no-index-is-matched-upside-down.md) | wrong answer | 3 | fixed |
 | [A merge of arrays in days cut off hours](a-merge-of-arrays-truncates-durations.md) | wrong answer | 3 | fixed |
 | [A NaN that a function of `apply` put into a bin was skipped](a-nan-that-a-function-puts-into-a-bin-is-skipped.md) | wrong answer | 3 | fixed |
+| [A one-way `Links::by_rule` without `sources_of` aborts the workers](a-one-way-rule-without-sources-aborts-the-workers.md) | crash | 3 | fixed |
 | [With a .nc or .zarr output, the date that `bw.census` returned was a second early, or missing](a-returned-date-is-a-second-early.md) | wrong answer | 3 | fixed |
 | [A second append of times with a time zone fails](a-second-append-of-times-with-a-zone-fails.md) | lesser fault | 3 | fixed |
 | [A shared object stayed in a state if it had the address of an earlier one](a-shared-object-is-excused-by-its-address.md) | wrong answer | 3 | fixed |
@@ -935,6 +992,7 @@ Of 941 bugs, 923 are fixed and 18 are open.
 | [`advect` swapped the axes of a section that was stored as `(zC, yC)`](advect-swaps-the-axes-of-a-vertical-section.md) | wrong answer | 3 | fixed |
 | [`advect` took radians for degrees](advect-takes-radians-for-degrees.md) | wrong answer | 3 | fixed |
 | [An append fails on flags of one character](an-append-fails-on-flags-of-one-character.md) | crash | 3 | fixed |
+| [An array that nothing places gets the north fold of another](an-array-that-nothing-places-gets-the-fold-of-another.md) | wrong answer | 3 | fixed |
 | [The library's calls matched variables of netCDF4, and arrays of NumPy, by their leading axes](bare-arrays-are-matched-by-their-leading-axes.md) | wrong answer | 3 | fixed |
 | [A variable of netCDF4 or Zarr was matched to a field whose axis ran the other way](bare-variables-are-matched-upside-down.md) | wrong answer | 3 | fixed |
 | [With windows, the last digits of `job.reduce` depended on the workers although `blocks` was given](bits-depend-on-workers-despite-fixed-blocks.md) | broken promise | 3 | fixed |
@@ -979,16 +1037,20 @@ Of 941 bugs, 923 are fixed and 18 are open.
 | [A lazy result decoded coordinates that had gone in as numbers](undecoded-times-break-the-lazy-result.md) | broken promise | 3 | fixed |
 | [`apply` raised errors of pandas as it matched labels](apply-raises-errors-of-pandas-as-it-matches-labels.md) | crash | 4 | fixed |
 | [`apply` turned falling latitudes over as it joined them](apply-turns-falling-labels-over.md) | lesser fault | 4 | fixed |
+| [Among fewer than eight drifters, the jump of one makes a hole](one-of-a-few-drifters-makes-a-hole.md) | wrong answer | 4 | fixed |
+| [`open_labels` fails on modern dates that count from an early epoch](open-labels-fails-on-an-early-epoch.md) | broken promise | 4 | fixed |
+| [`bw.tracks` fails on times that xarray cannot decode](tracks-fails-on-times-that-xarray-cannot-decode.md) | broken promise | 4 | fixed |
 
 ## Others
 
 | bug | kind | rank | state |
 | --- | --- | --- | --- |
-| [What each worker keeps for itself can take a machine beyond its `--memory`](what-each-worker-keeps-for-itself-can-exceed-the-memory.md) | broken promise | 3 | open |
+| [A change of the record has no line in the log if its answer was lost and another followed at once](a-change-of-the-record-may-have-no-line-in-the-log.md) | lesser fault | 4 | open |
 | [The report showed a hung machine as busy](report-shows-a-hung-machine-as-busy.md) | broken promise | 1 | fixed |
 | [A sliding job took 800 MB under `--memory 300M`](a-sliding-job-ignores-its-memory-limit.md) | broken promise | 2 | fixed |
 | [A sliding job kept whole windows that it had dropped, and ran more at a time than fitted](a-small-seam-keeps-its-whole-window.md) | broken promise | 2 | fixed |
 | [Messages and the values of a scan took a machine to several times its `--memory`](messages-take-a-machine-beyond-its-memory.md) | broken promise | 2 | fixed |
 | [`make test` starves its own timed tests on a crowded host](compilers-starve-the-timed-tests.md) | broken promise | 3 | fixed |
 | [`--map` took a census beyond its `--memory`](the-map-takes-a-census-beyond-its-memory.md) | lesser fault | 3 | fixed |
+| [What each worker keeps for itself could take a machine beyond its `--memory`](what-each-worker-keeps-for-itself-can-exceed-the-memory.md) | broken promise | 3 | fixed |
 | [A seed with outputs ran differently under another compiler](a-seed-runs-differently-under-another-compiler.md) | failed check | 5 | fixed |
