@@ -9,6 +9,7 @@
 #include "job/program_dir.hpp"
 #include "job/sequence_dir.hpp"
 #include "launcher/gate.hpp"
+#include "launcher/resources.hpp"
 #include "status/status.hpp"
 #include "storage/permissions.hpp"
 
@@ -18,6 +19,13 @@ namespace {
 // Of a program that runs several jobs, that of the latest.
 bw::JobDir latest_job_in(const std::string& path) {
   return bw::JobDir(bw::jobs_in(bw::job_or_latest_of_pool(path)).back());
+}
+
+void override_memory(const std::string& size) {
+  const std::array words{"blockwork", "--memory", size.c_str()};
+  const std::uint64_t bytes =
+      bw::RunOptions::parse(words.size(), words.data()).memory_bytes.value();
+  setenv(bw::resumed_memory_variable, std::to_string(bytes).c_str(), /*replace=*/1);
 }
 
 // The directory may have been moved away, and its name given to another job.
@@ -160,6 +168,9 @@ int resume(const Words& words) {
   app.add_flag_callback(
       "--any-order", [] { setenv(bw::any_order_variable, "1", 1); },
       "your word that what a refusal names, such as a set's order, cannot change the answer");
+  app.add_option_function<std::string>("--memory", override_memory,
+                                       "for each machine, in place of what the job was given")
+      ->type_name("SIZE");
   parse(app, words);
 
   const bw::JobDir dir = dir_to_resume(path);
@@ -215,18 +226,15 @@ int restart(const Words& words) {
   if (status.missing.empty() && !status.no_room.empty() && !status.awaits_word) {
     throw bw::BadInput("a restart would not help, since " + status.no_room);
   }
-  std::optional<bw::Generation> dropped;  // so that a repeated try cannot drop a later commit
-  bool has_older_copy = false;
+  const bw::Record& paused = status.record.value();
+  const bool has_older_copy = paused.lasting && !paused.is_commit_lasting();
   bw::LedgerClient(job.ledger).amend([&](bw::Record& record) {
-    if (!dropped) has_older_copy = record.lasting && !record.is_commit_lasting();
-    if (record.outcome || !record.has_saved_work() || record.start_over) return false;
-    // Without a commit, a job that was paused for missing blocks has gone back by itself since.
-    if (!record.commit && !status.awaits_word) return false;
-    const bw::Generation saved =
-        (record.commit ? record.commit : record.set_aside.commits.back())->generation;
-    if (!dropped) dropped = saved;
+    // Any later save ends the pause that was seen. It may be the work of another restart.
+    if (record.outcome || !record.has_saved_work() || record.start_over ||
+        record.lineage.saves != paused.lineage.saves)
+      return false;
     record.start_over = bw::StartOver::on_machines_left;
-    return dropped == saved;
+    return true;
   });
   // Machines of another launch may not go on from that copy.
   bw::say(has_older_copy && !status.awaits_word

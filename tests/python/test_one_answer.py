@@ -129,6 +129,11 @@ SETTINGS = {
                                         "value = lambda: int(hidden(0))", {}, "resume"),
     "a set in an array's attributes": (f"import xarray\nsst = xarray.DataArray([1.], attrs=dict(names={NAMES}))\n"
                                        "value = lambda: " + WEIGHED.format("sst.attrs['names']"), {}, "resume"),
+    **{f"a set that Dask passes {how}": (
+        f"import dask.array\nnames = {NAMES}\nweigh = lambda one, among: one * {WEIGHED.format('among')}\n"
+        f"lazy = {lazy}\nvalue = lambda: int(np.sum(lazy.compute(scheduler='sync')))", {}, "resume")
+       for how, lazy in [("by position", "dask.delayed(weigh)(1, names)"),
+                         ("by name", "dask.array.ones(1).map_blocks(weigh, among=names)")]},
     "a set that is given to a method called add": (
         f"names = {NAMES}\nclass Sum:\n    def add(self, among): return {WEIGHED.format('among')}\n"
         "value = lambda: Sum().add(names)", {}, "resume"),
@@ -360,6 +365,10 @@ SERIES = {
         full = np.random.default_rng(1).random((40, 50, 60), "f4")
         views = [full.T[::2, ::2], full[:, 3:, :7], full[::-1, :, ::-3], np.broadcast_to(full[:1, ::2], (9, 25, 60))]
         print(gathered(lambda: [(one.sum(), one.sum(0)[1, 1], one.sum(2)[1, 1], one.ravel("K")[1]) for one in views]))
+    """,
+    "sliding windows": """
+        windows = np.lib.stride_tricks.sliding_window_view(np.random.default_rng(1).random(1000, "f4"), 365)
+        print(gathered(lambda: windows.mean(-1)[:20].tolist()))
     """,
     "an attribute of a table": """
         import pandas

@@ -7,7 +7,6 @@ See journal/declared-input.md.
 """
 
 import contextlib
-import dataclasses
 import functools
 import gc
 import os
@@ -17,110 +16,21 @@ from typing import Any
 import numpy as np
 
 from .. import _engine
-from . import _age, _reader_process, _stamps
+from . import _age, _reader_process, _stamps, _vouched
 from .._errors import BadInput
-from .._fingerprint._identity import stacks_under
-from ._lazy import NOT_RECOGNISED, Picked, View
+from ._lazy import Picked
 from ._packing import PACKING
 from ._remote import pickle_of
 from ._replaced import OPEN_AGAIN, is_held_open
 from ._retries import repeated
 from ._stamps import Coordinate
-from ._xarray import Files, name_of, path_of
+from ._stored_labels import (_Axis, _all_remembered, _as_opened, _decodings, _has_other_epoch, _has_same_labels,
+                             _held_in_order, _holds_dates, _is_equal, _is_foreign, _keys, _leaves, _length_of,
+                             _loaded_dates, _overrides, _paths_at_odds, _paths_in, _rearranged, _unsliced)
+from ._xarray import Files, is_unchanged_result, name_of, path_of
 
 _KEEP_IT = "keep the Dataset as it was opened in a variable of its own"
 _MAX_CACHED_BYTES, _MAX_CACHED_CHUNKS = 64 << 10, 500  # HDF5's defaults for a contiguous variable, and for chunks
-
-
-@dataclasses.dataclass(frozen=True, eq=False)
-class _Axis:
-    """A dimension of an array that xarray has opened, with the coordinate that its file has now."""
-
-    leaf: Any
-    path: str
-    dims: tuple[str, ...]  # all of that array
-    dim: str
-    stored: Coordinate
-
-    @property
-    def length(self) -> int:
-        """As it was opened. Snapshots may have been appended."""
-        return self.leaf.shape[self.dims.index(self.dim)]
-
-
-def _length_of(axes: list[_Axis]) -> int:
-    """Of the files of a series together."""
-    return sum({axis.path: axis.length for axis in axes}.values())
-
-
-def _holds_dates(coordinate: Any) -> bool:
-    return " since " in str(coordinate.attrs.get("units")) or (not isinstance(coordinate, Coordinate) and (
-        coordinate.dtype.kind == "M" or (coordinate.dtype.kind == "O" and hasattr(coordinate, "dt"))))
-
-
-def _decoded_like(ours: Any, stored: Coordinate, time_unit: str) -> np.ndarray:
-    import xarray
-
-    times: Any = ours.dtype.kind in "MO" and xarray.coders.CFDatetimeCoder(use_cftime=ours.dtype.kind == "O" or None)
-    if ours.dtype.kind == "M":
-        times.time_unit = time_unit
-    return xarray.conventions.decode_cf_variable("", xarray.Variable("axis", *stored), decode_times=times,
-                                                 decode_timedelta=ours.dtype.kind == "m",
-                                                 mask_and_scale=not ours.attrs.keys() & set(PACKING)).values
-
-
-def _has_other_epoch(ours: Any, stored: Coordinate) -> bool:
-    """Of dates that xarray has left as numbers. The libraries differ in which zeros of a text they keep."""
-    own, theirs = (str(one.attrs.get("units")).replace("\0", "") for one in (ours, stored))
-    return " since " in own and own != theirs
-
-
-def _keys(values: np.ndarray) -> list[Any]:
-    """cftime's dates become text, since those of two calendars cannot be compared."""
-    return [one.isoformat() if hasattr(one, "calendar") else one if one == one else None
-            for one in values.ravel().tolist()]
-
-
-def _is_equal(ours: np.ndarray, theirs: np.ndarray, is_exact: bool) -> bool:
-    """The files of a series may differ in how their latitudes were rounded."""
-    return ours.size == theirs.size and (_keys(ours) == _keys(theirs) or (
-        not is_exact and ours.dtype.kind == "f" and np.allclose(ours, theirs, rtol=2. ** -22, atol=0, equal_nan=True)))
-
-
-def _all_remembered(ours: Any) -> np.ndarray:
-    """A slice of a coordinate is a view, which keeps all the labels that were loaded."""
-    whole = values = ours.values
-    while isinstance(whole.base, np.ndarray):
-        whole = whole.base
-    if whole.dtype == np.int64 and values.dtype.kind in "mM":
-        return whole.view(values.dtype)
-    return whole if whole.dtype == values.dtype else values
-
-
-def _decodings(ours: Any, axes: list[_Axis]) -> Iterator[dict[str, np.ndarray]]:
-    """By their paths, the files' coordinates that can be decoded as ours is. Fractions of a day are rounded by the unit
-    that the script asked for, which need not be the one that it got, so there is one for each unit."""
-    for unit in ("ns", "us", "ms", "s") if ours.dtype.kind == "M" else ("",):
-        theirs = {}
-        for axis in axes:
-            with contextlib.suppress(OverflowError, *NOT_RECOGNISED):
-                if (values := _decoded_like(ours, axis.stored, unit)).dtype.kind == ours.dtype.kind:
-                    theirs[axis.path] = values.astype(ours.dtype)
-        yield theirs
-
-
-def _as_opened(axes: list[_Axis], theirs: Mapping[str, np.ndarray]) -> dict[_Axis, np.ndarray]:
-    return {axis: theirs[axis.path][:axis.length] for axis in axes if axis.path in theirs}
-
-
-def _has_same_labels(values: np.ndarray, of_axes: Mapping[_Axis, np.ndarray]) -> bool:
-    return set(_keys(values)) == {key for own in of_axes.values() for key in _keys(own)}
-
-
-def _held_in_order(values: np.ndarray, of_axes: Mapping[_Axis, np.ndarray]) -> set[_Axis]:
-    places = {key: place for place, key in enumerate(_keys(values))}
-    found = {axis: [places.get(key, -1) for key in _keys(own)] for axis, own in of_axes.items()}
-    return {axis for axis, at in found.items() if -1 not in at and at == sorted(at)}
 
 
 def _handle_remembers(leaf: Any, dim: str, stored: Coordinate) -> bool:
@@ -144,57 +54,6 @@ def _handle_remembers(leaf: Any, dim: str, stored: Coordinate) -> bool:
     return False
 
 
-def _segments_of(view: View | Picked) -> list[Any]:
-    return (view.view if isinstance(view, Picked) else view).stored.segments()
-
-
-def _paths_in(view: View | Picked) -> set[str]:
-    return {path for path, *_ in _segments_of(view)}
-
-
-def _length_along(view: View | Picked, dim: str) -> int | None:
-    _, dims, *_, axes = _segments_of(view)[0]
-    return view.shape[axes.index(dims.index(dim))] if dim in dims and dims.index(dim) in axes else None
-
-
-def _paths_at_odds(view: View | Picked, ours: Any, dim: str, theirs: Mapping[str, np.ndarray],
-                   may_pad: bool = False) -> Iterator[str]:
-    """The files that do not have our values at the very positions that the view takes from them.
-
-    To pad an array of Dask, xarray repeats the position before each new label, or else the first, and then masks those
-    cells. So with `may_pad`, a repeat does not count, and the first position may have our value in any of its places.
-    """
-    values, is_exact = ours.values.ravel(), _holds_dates(ours)
-    for path, dims, lower, upper, origin, axes in _segments_of(view):
-        if path not in theirs or dim not in dims:
-            continue
-        here, indexes = values, np.array([origin[stored_axis := dims.index(dim)]])
-        if stored_axis in axes:
-            axis = axes.index(stored_axis)
-            along = view.positions[axis] if isinstance(view, Picked) else np.arange(view.shape[axis])
-            if len(along) != len(values):
-                yield path
-                continue
-            is_here = (lower[axis] <= along) & (along < upper[axis])
-            if may_pad and not (is_exact and (along == along[0]).all()):  # no other date would show a move
-                starts = np.flatnonzero(np.diff(along, prepend=-1, append=-1))  # of the runs of one position
-                own = _keys(theirs[path][indexes[0] + along[0] - lower[axis]:][:1]) if is_here[0] else []
-                starts[0] = next((i for i, key in enumerate(_keys(values[:starts[1]])) if key in own), 0)
-                is_here &= np.isin(np.arange(len(along)), starts)
-            here, indexes = values[is_here], indexes + along[is_here] - lower[axis]
-        if (indexes >= len(theirs[path])).any() or not _is_equal(here, theirs[path][indexes], is_exact):
-            yield path
-
-
-def _overrides(other: _Axis, axis: _Axis, ours: Any) -> bool:
-    """Whether our values are those that another file has for the same cells, as after a merge with join="override"."""
-    if other.dim != axis.dim or other.length != axis.length or ours.dtype.kind not in "fiu" or axis.length < 2:
-        return False
-    kept, lost = (_decoded_like(ours, one.stored, "")[:axis.length].astype(float) for one in (other, axis))
-    return bool(np.isin(ours, kept).all() and not np.isin(ours, lost).all()
-                and kept.shape == lost.shape and abs(kept - lost).max() < abs(np.diff(kept)).min())
-
-
 def _arrays_in(source: Any) -> Iterator[Any]:
     import xarray
 
@@ -205,32 +64,14 @@ def _arrays_in(source: Any) -> Iterator[Any]:
         yield source
 
 
-def _leaves(lazy: Any) -> list[Any]:
-    return [stack[-1] for stack in stacks_under(lazy)]
+def _replaced(path: str, name: str, remedy: str = _KEEP_IT) -> BadInput:
+    return BadInput(f"{path} was replaced after xarray had opened it, as its coordinate {name!r} shows: "
+                    f"{OPEN_AGAIN}. (If it is the script that has changed that coordinate, {remedy}.)")
 
 
-def _unsliced(axes: list[_Axis], held: set[_Axis], slices: Iterable[tuple[list[View | Picked], Any]], ours: Any,
-              theirs: Mapping[str, np.ndarray]) -> list[_Axis]:
-    """Those whose values are not all `held`, and from whose files no slice takes just ours. Nor may another slice of
-    that length take others, as in `diff`, since it is then unknown whose coordinate this is."""
-    dim, proved, refuted = axes[0].dim, set(held), set[str]()
-    for views, beneath in slices:
-        agreeing = [view for view in views if _paths_in(view) & theirs.keys()
-                    and not any(_paths_at_odds(view, ours, dim, theirs))]
-        others = [view for view in views if view not in agreeing]
-        refuted.update(*(_paths_at_odds(view, ours, dim, theirs, may_pad=True) for view in others
-                         if _length_along(view, dim) == ours.size))
-        if agreeing and not proved.issuperset(axes):  # the files that this slice leaves out do not matter
-            paths = set().union(*map(_paths_in, others)).difference(*map(_paths_in, agreeing))
-            leaves = set(map(id, _leaves(beneath)))
-            proved |= {axis for axis in axes if id(axis.leaf) in leaves and axis.path not in paths}
-    return sorted((axis for axis in axes if axis not in proved or axis.path in refuted),
-                  key=lambda axis: axis.path not in refuted)  # the message names the first
-
-
-def _replaced(axis: _Axis) -> BadInput:
-    return BadInput(f"{axis.path} was replaced after xarray had opened it, as its coordinate {axis.dim!r} shows: "
-                    f"{OPEN_AGAIN}. (If it is the script that has changed that coordinate, {_KEEP_IT}.)")
+def _refuse_first(axes: list[_Axis], refuted: set[_Axis]) -> None:
+    for axis in filter(refuted.__contains__, axes):
+        raise _replaced(axis.path, axis.dim)
 
 
 class _Comparison:
@@ -238,47 +79,88 @@ class _Comparison:
         self._files, self._reader = files, reader
         self._axes: dict[int, list[_Axis]] = {}  # by the ids of xarray's arrays in files
         self._stored: dict[tuple[str, str], Coordinate | None] = {}  # by the file or store, and the dimension
+        self._young: dict[int, str] = {}  # the paths of those that may have changed since the opening
         self._is_old = functools.cache(_age.is_old)
         self._open_store = functools.cache(lambda path: _engine.Dataset([path]).files()[0])
+        self.seen: list[_vouched.Seen] = []
 
     def axes_under(self, array: Any) -> list[_Axis]:
         return [axis for leaf in _leaves(array.variable._data) for axis in self._axes_of(leaf)]
 
     def check(self, array: Any, all_axes: list[_Axis]) -> None:
         axes = self.axes_under(array)
+        self._check_other_dates(array)
         for dim in dict.fromkeys(axis.dim for axis in axes):
             along = [axis for axis in axes if axis.dim == dim]
+            self._check_order(along)
             if not (names := self._names_for(array, along)):
                 self._check_by_others(along, all_axes)
                 continue
             if not all(outcomes := [self._unproved(array, array[name], along, all_axes) for name in names]):
                 continue
             if self._is_contradicted(array, array[names[0]], along):
-                raise _replaced(outcomes[0][0])
+                raise _replaced(outcomes[0][0].path, dim)
             raise BadInput(f"the script has changed or regrouped the coordinate {dim!r}, so nothing shows whether "
                            f"{outcomes[0][0].path} was replaced after xarray had opened it: {_KEEP_IT}")
 
+    def _check_other_dates(self, array: Any) -> None:
+        """Such as the `valid_time` of a forecast's steps, which xarray remembers once it has loaded them."""
+        young = set(map(id, _leaves(array.variable._data))) & self._young.keys()
+        proved, refuted = set[tuple[str, str]](), set[tuple[str, str]]()
+        for other in (one for kept in (self._kept if young else ()) if _loaded_dates(kept) for one in _arrays_in(kept)):
+            leaves = _leaves(other.variable._data)
+            for name, ours in _loaded_dates(other).items() if young.issuperset(map(id, leaves)) else ():
+                axes = self._holders_of(ours, leaves)
+                own = set(_keys(ours.values)) if axes else set()
+                stored = [{key for one in theirs.values() for key in _keys(one)} for theirs in _decodings(ours, axes)]
+                if own in stored or not any(map(own.issubset, stored)):  # A part may be in the next forecast too.
+                    (proved if own in stored else refuted).update((axis.path, name) for axis in axes)
+        for path, name in sorted(refuted - proved):
+            raise _replaced(path, name, "call .drop_encoding() as you do so")
+
+    def _holders_of(self, ours: Any, leaves: list[Any]) -> list[_Axis]:
+        """What their files have under the name of that coordinate, unless it is a dimension or from another file."""
+        paths = [self._young[id(leaf)] for leaf in leaves]
+        if _is_foreign(ours, paths) or any(ours.name in self._files.dims_of(leaf) for leaf in leaves):
+            return []
+        return [_Axis(leaf, path, (), ours.name, stored._replace(cells=np.ravel(stored.cells)))
+                for leaf, path in zip(leaves, paths) if (stored := self._stored_beside(leaf, path, ours.name))]
+
     def _check_by_others(self, axes: list[_Axis], all_axes: list[_Axis]) -> None:
         """For a coordinate that the array has lost, but by which it may have selected or grouped its cells."""
-        leaves, dim = {id(axis.leaf) for axis in axes}, axes[0].dim
-        others = [other for other in self._others_on(dim) if leaves <= set(map(id, _leaves(other.variable._data)))
-                  and dim in self._names_for(other, axes)]
-        if all(self._unproved(other, other[dim], axes, all_axes) for other in others) and any(
-                self._is_contradicted(other, other[dim], axes) for other in others):
-            raise _replaced(axes[0])
+        dim, proved, refuted = axes[0].dim, set[_Axis](), set[_Axis]()
+        for other, shared in self._others_on(axes):
+            if not proved.issuperset(shared) and dim in self._names_for(other, shared):
+                failed = self._unproved(other, other[dim], shared, all_axes)
+                proved |= set(shared).difference(failed)
+                refuted.update(failed if failed and self._is_contradicted(other, other[dim], shared) else ())
+        _refuse_first(axes, refuted - proved)
+
+    def _check_order(self, axes: list[_Axis]) -> None:
+        """The files' labels in another order pass for the script's `sortby`, unless an array that only selects cells
+        has them at other positions."""
+        dim, proved, refuted = axes[0].dim, set[_Axis](), set[_Axis]()
+        others = [(other, shared, next(_decodings(other[dim], shared))) for other, shared in self._others_on(axes)
+                  if dim in self._names_for(other, shared)]
+        rearranged = [list(_rearranged(other[dim], _as_opened(shared, theirs))) for other, shared, theirs in others]
+        for (other, shared, theirs), doubted in zip(others, rearranged) if any(rearranged) else ():
+            if self._only_selects(other) and (view := self._files.selections_in(other)[0]):
+                at_odds = set(_paths_at_odds(view, other[dim], dim, theirs))
+                refuted.update(axis for axis in doubted if axis.path in at_odds)
+                agreeing = _paths_in(view) - at_odds if other[dim].size > 1 else set()
+                proved.update(axis for axis in shared if axis.path in agreeing)
+        _refuse_first(axes, refuted - proved)
 
     def _is_contradicted(self, array: Any, ours: Any, axes: list[_Axis]) -> bool:
         """Of an array that is not proved: whether labels that came from its files, and not from the script, differ."""
-        def differs_as_a_whole(labels: Any) -> bool:
+        def differs_as_a_whole(labels: Any, axes: list[_Axis]) -> bool:
             remembered = _all_remembered(labels)
             return "dtype" in labels.encoding and remembered.size in (_length_of(axes), axes[0].length) and (
                 all(_has_other_epoch(labels, axis.stored) for axis in axes)
                 or not any(_has_same_labels(remembered, _as_opened(axes, one)) for one in _decodings(labels, axes)))
 
-        leaves, dim = {id(axis.leaf) for axis in axes}, axes[0].dim
-        return differs_as_a_whole(ours) or ("dtype" in ours.encoding and self._only_selects(array)) or any(
-            leaves <= set(map(id, _leaves(other.variable._data))) and differs_as_a_whole(other[dim])
-            for other in self._others_on(dim))
+        return differs_as_a_whole(ours, axes) or ("dtype" in ours.encoding and self._only_selects(array)) or any(
+            differs_as_a_whole(other[axes[0].dim], shared) for other, shared in self._others_on(axes))
 
     def _only_selects(self, array: Any) -> bool:
         """As opposed to repeating cells, or to joining parts of one file as `roll` does, which may leave the labels."""
@@ -297,17 +179,15 @@ class _Comparison:
         if not doubted and (not are_dates or ours.size >= _length_of(axes)):
             return doubted
         proved, refuted = set(axes).difference(doubted), set[_Axis]()
-        for other in self._others_on(dim):
-            leaves = set(map(id, _leaves(other.variable._data)))
-            if shared := [axis for axis in axes if id(axis.leaf) in leaves]:
-                # So does a lag. If the script still has all the dates as they were opened, then those decide.
-                is_whole = other[dim].size == _length_of(shared)
-                if is_whole or not proved.issuperset(shared):
-                    failed = self._doubted(other, other[dim], shared, is_strict=True)
-                    if is_whole and not failed and len(shared) == len(axes):
-                        return []
-                    proved |= set(shared).difference(failed)
-                    refuted |= set(failed if is_whole else ())
+        for other, shared in self._others_on(axes):
+            # So does a lag. If the script still has all the dates as they were opened, then those decide.
+            is_whole = other[dim].size == _length_of(shared)
+            if is_whole or not proved.issuperset(shared):
+                failed = self._doubted(other, other[dim], shared, is_strict=True)
+                if is_whole and not failed and len(shared) == len(axes):
+                    return []
+                proved |= set(shared).difference(failed)
+                refuted |= set(failed if is_whole else ())
         return [axis for axis in dict.fromkeys([*doubted, *axes]) if axis not in proved or axis in refuted]
 
     def _axes_of(self, leaf: Any) -> list[_Axis]:
@@ -316,20 +196,41 @@ class _Comparison:
             axes = self._axes.setdefault(id(leaf), [])
             is_zarr = type(leaf).__name__ == "ZarrArrayWrapper"
             path = name_of(leaf)
-            if not path or (not is_zarr and (self._is_old(path) or self._files.has_etag_as_opened(leaf))):
+            if not path or is_unchanged_result(leaf) or (
+                    not is_zarr and (self._is_as_opened(leaf, path) or self._files.has_etag_as_opened(leaf))):
                 return axes
-            dims, place = self._files.dims_of(leaf), os.path.dirname(path) if is_zarr else path
+            if not self._is_old(path):
+                self._young[id(leaf)] = path
+            dims = self._files.dims_of(leaf)
             for dim in dims:
-                if is_zarr and self._is_old(path) and self._is_old(f"{place}/{dim}", True):
+                if is_zarr and self._is_as_opened(leaf, f"{os.path.dirname(path)}/{dim}", beside=path):
                     continue
-                key = (place, dim) if is_zarr or path_of(leaf) else (f"{place} {id(leaf.datastore)}", dim)
-                if key not in self._stored:
-                    self._stored[key] = (self._files.coordinate(leaf, dim, self._open_store)
-                                         or self._read_by_library(leaf, path, dim))
-                if (stored := self._stored[key]) and not (
+                if not (stored := self._stored_beside(leaf, path, dim)):
+                    continue
+                axis = _Axis(leaf, path, dims, dim, stored)
+                if not self._is_vouched_for(leaf, dim, _vouched.version_of_labels(stored, axis.length), path) and not (
                         self._files.is_inspected(leaf) and _handle_remembers(leaf, dim, stored)):
-                    axes.append(_Axis(leaf, path, dims, dim, stored))
+                    axes.append(axis)
         return self._axes[id(leaf)]
+
+    def _stored_beside(self, leaf: Any, path: str, name: str) -> Coordinate | None:
+        place = (os.path.dirname(path) if type(leaf).__name__ == "ZarrArrayWrapper" else
+                 path if path_of(leaf) else f"{path} {id(leaf.datastore)}")
+        if (place, name) not in self._stored:
+            self._stored[place, name] = (self._files.coordinate(leaf, name, self._open_store)
+                                         or self._read_by_library(leaf, path, name))
+        return self._stored[place, name]
+
+    def _is_as_opened(self, leaf: Any, path: str, beside: str | None = None) -> bool:
+        """By the age of a file, or of a Zarr coordinate and the array that it lies `beside`."""
+        if self._is_old(beside or path) and (not beside or self._is_old(path, True)):
+            self.seen.append(_vouched.Seen(leaf, path, _vouched.version_of_path(path)))
+            return True
+        return _vouched.is_vouched_for(_vouched.Seen(leaf, path, _vouched.version_of_path(path)), beside or path)
+
+    def _is_vouched_for(self, leaf: Any, dim: str, version: Any, path: str) -> bool:
+        self.seen.append(_vouched.Seen(leaf, dim, version))
+        return _vouched.is_vouched_for(self.seen[-1], path)
 
     def _read_by_library(self, leaf: Any, path: str, dim: str) -> Coordinate | None:
         if type(leaf).__name__ == "ZarrArrayWrapper":
@@ -345,25 +246,29 @@ class _Comparison:
     def _names_for(array: Any, axes: list[_Axis]) -> list[Any]:
         """The coordinates of which one should be that of these axes. Dates always count, but any other that the script
         has computed or has taken from another file is its own statement, and no memory of this one."""
-        def is_foreign(source: Any) -> bool:
-            return isinstance(source, str) and os.path.exists(source) and all(source != axis.path for axis in axes)
-
         dim, dims, are_dates = axes[0].dim, axes[0].dims, _holds_dates(axes[0].stored)
         may_be_renamed = are_dates or len(dims) == array.ndim
         names = [dim] if dim in array.coords else [
             name for name in array.dims if may_be_renamed and name in array.coords and name not in dims]
         return [name for name in names if (ours := array[name]).ndim <= 1 and _holds_dates(ours) == are_dates and (
-            are_dates or ("dtype" in ours.encoding and not is_foreign(ours.encoding.get("source"))))]
+            are_dates or ("dtype" in ours.encoding and not _is_foreign(ours, (axis.path for axis in axes))))]
 
-    @staticmethod
-    def _others_on(dim: str) -> Iterator[Any]:
-        """The script's arrays that have this coordinate as it was read from some file."""
+    @functools.cached_property
+    def _kept(self) -> list[Any]:
+        """All of the script's DataArrays and Datasets."""
         import xarray
 
-        for other in gc.get_referrers(xarray.DataArray, xarray.Dataset):  # each instance refers to its class
-            if type(other) in (xarray.DataArray, xarray.Dataset) and hasattr(other, "_indexes"):
-                if dim in other.coords and "dtype" in other[dim].encoding:
-                    yield from (one for one in _arrays_in(other) if dim in one.coords)
+        return [one for one in gc.get_referrers(xarray.DataArray, xarray.Dataset)  # each instance refers to its class
+                if type(one) in (xarray.DataArray, xarray.Dataset) and hasattr(one, "_indexes")]
+
+    def _others_on(self, axes: list[_Axis]) -> Iterator[tuple[Any, list[_Axis]]]:
+        """The script's arrays that have this coordinate as it was read from some file, with their share of the axes."""
+        dim = axes[0].dim
+        for kept in (one for one in self._kept if dim in one.coords and "dtype" in one[dim].encoding):
+            for other in (one for one in _arrays_in(kept) if dim in one.coords):
+                leaves = set(map(id, _leaves(other.variable._data)))
+                if shared := [axis for axis in axes if id(axis.leaf) in leaves]:
+                    yield other, shared
 
     def _doubted(self, array: Any, ours: Any, axes: list[_Axis], is_strict: bool) -> list[_Axis]:
         """Those that the coordinate `ours` of an array does not show to be as they were opened."""
@@ -397,8 +302,8 @@ class _Comparison:
         return axes
 
 
-def refuse_if_moved(sources: Iterable[Any], files: Files) -> None:
-    """Raises BadInput unless the lazy arrays of xarray among `sources` agree with their files."""
+def refuse_if_moved(sources: Iterable[Any], files: Files) -> list[_vouched.Seen]:
+    """Raises BadInput unless the lazy arrays of xarray among `sources` agree with the versions that it returns."""
     sources = [one for one in sources if str(type(one).__module__).startswith("xarray.")]
     with contextlib.ExitStack() as cleanup:
         cleanup.callback((reader := _reader_process.ReaderProcess()).stop)
@@ -407,3 +312,12 @@ def refuse_if_moved(sources: Iterable[Any], files: Files) -> None:
         all_axes = [axis for array in arrays for axis in comparison.axes_under(array)]
         for array in arrays:
             comparison.check(array, all_axes)
+    return comparison.seen
+
+
+def vouch_for(sources: Iterable[Any]) -> list[_vouched.Seen]:
+    """As `refuse_if_moved`, for a pool's client. That reads no header of an array whose files are all old."""
+    arrays = [array for source in sources for array in _arrays_in(source)]
+    (files := Files()).inspect([array for array in arrays if not all(
+        _age.is_old(path) for path in filter(None, map(name_of, _leaves(array.variable._data))))])
+    return refuse_if_moved(arrays, files)

@@ -1,0 +1,81 @@
+"""A Dataset that the script has kept shows that its store was rewritten, whatever formula the call is given."""
+
+import os
+
+import numpy as np
+import pandas as pd
+import pytest
+import xarray as xr
+from changing_input import in_a_folder_of_its_own  # noqa: F401
+
+import blockwork as bw
+
+
+def currents(first="2021-01-29"):
+    days = pd.date_range(first, periods=6)[[3, 4, 5, 0, 1, 2]]
+    u = xr.DataArray(np.add.outer(100. * days.day.values, np.arange(12).reshape(4, 3)),
+                     {"time": days, "lat": [60., 40, 20, 0], "x": range(3)})
+    return xr.Dataset({"u": u, "v": u + 1})
+
+
+def right_and_then_refused(derive, prepare, chunks, rewritten):
+    currents().to_zarr("sea.zarr")
+    sea = prepare(xr.open_zarr("sea.zarr", chunks=chunks))
+    xr.testing.assert_allclose(bw.compute(derive(sea), processes=1), derive(prepare(currents())))
+    rewritten.to_zarr("sea.zarr", mode="w")
+    with pytest.raises(bw.BadInput, match="was replaced"):
+        bw.compute(derive(sea), processes=1)
+
+
+@pytest.mark.parametrize("reduce", [lambda speed: speed.groupby("time.month").mean(),
+                                    lambda speed: speed.sel(time="2021-02-02", drop=True)])
+def test_a_formula_of_two_variables_that_has_lost_its_dates(reduce):
+    right_and_then_refused(lambda sea: reduce(np.hypot(sea.u, sea.v)), lambda sea: sea, {}, currents("2021-02-01"))
+
+
+@pytest.mark.parametrize("dim", ["lat", "time"])
+@pytest.mark.parametrize("derive, chunks", [
+    (lambda sea, dim: sea.u, None), (lambda sea, dim: sea.u + sea.v, {}), (lambda sea, dim: sea.u.sortby(dim), {}),
+    (lambda sea, dim: (sea.u + 0).sortby(dim), {}), (lambda sea, dim: sea.u[:2, :2].mean(dim), {})])
+def test_the_same_labels_in_another_order(derive, chunks, dim):
+    right_and_then_refused(lambda sea: derive(sea, dim), lambda sea: sea, chunks, currents().sortby(dim))
+
+
+@pytest.mark.parametrize("prepare", [lambda sea: sea.sel(lat=[40, 60]), lambda sea: sea.sel(lat=slice(50, 0))])
+def test_a_box_of_the_dataset_shows_that_too(prepare):
+    right_and_then_refused(lambda sea: sea.u * 2, prepare, {}, currents().sortby("lat"))
+
+
+def run_of(first):
+    dates = pd.date_range(first, periods=5)
+    return xr.Dataset({"u": (("step", "x"), np.outer(dates.day, np.ones(4)))},
+                      {"time": dates[0], "valid_time": ("step", dates)})
+
+
+def publish(run, path):
+    run.to_zarr(path, mode="w") if path.endswith(".zarr") else (run.to_netcdf("new.nc"), os.replace("new.nc", path))
+
+
+@pytest.mark.parametrize("path", ["run.zarr", "run.nc"])
+@pytest.mark.parametrize("name", ["time", "valid_time"])
+@pytest.mark.parametrize("derive", [lambda u: u, lambda u: u[2:], lambda u: u.chunk()[2:].mean("step")])
+def test_dates_that_are_no_dimension_are_compared_once_they_are_loaded(derive, name, path):
+    publish(run_of("2021-01-04"), path)
+    with xr.open_dataset(path) as run:
+        run[name].values
+    xr.testing.assert_equal(bw.compute(derive(run.u), processes=1), derive(run_of("2021-01-04").u))
+    xr.backends.file_manager.FILE_CACHE.clear()  # as if xarray had too many open
+    publish(run_of("2021-01-05"), path)
+    with pytest.raises(bw.BadInput, match="was replaced.*time'"):
+        bw.compute(derive(run.u), processes=1)
+
+
+def test_but_they_may_be_those_of_another_store():
+    for day in 4, 9:
+        run_of(f"2021-01-0{day}").to_zarr(f"{day}.zarr")
+    first, second = (xr.open_zarr(f"{day}.zarr") for day in (4, 9))
+    first.time.load(), first.valid_time.load(), second.valid_time.load()
+    for derived in (xr.concat([first, second], "step", coords="minimal", compat="override").u,
+                    first.u - second.u.reset_coords(drop=True),
+                    second.u.assign_coords(time=first.time).drop_encoding()):
+        xr.testing.assert_equal(bw.compute(derived, processes=1), derived)
