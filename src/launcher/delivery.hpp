@@ -85,4 +85,7 @@ Delivery deliver(const PreparedJob& job, const Record& record, Machines& machine
                  OutputFiles& outputs, Arrival arrival,
                  const std::function<void(Result&)>& write_output);
 
+// It lies in the store of a pool's machine while that gives a job's outputs their names.
+inline fs::path mark_of_publishing(const fs::path& store) { return store / "is-publishing"; }
+
 }  // namespace bw

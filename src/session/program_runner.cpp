@@ -168,6 +168,9 @@ AgentHost::Report ProgramRunner::report() {
 // A second signal makes a launcher quit at once, but lets it remove its temporary files. Once a
 // job is done, only machines that wait or are late are left, and they have none.
 void ProgramRunner::stop(const Verdict& verdict) {
+  if (verdict.kind != Verdict::Kind::done &&
+      storage::is_name_taken(mark_of_publishing(store())) == true)
+    return;
   if (!kill_at_) {
     const bool is_done = verdict.kind == Verdict::Kind::done;
     kill_at_ = Clock::now() + (is_done ? Duration() : Timeouts::role_timeout);
