@@ -10,6 +10,8 @@ Group: output. Kind: broken promise. Rank: 3. State: fixed.
 
 **Fix.** An append whose note is otherwise that of the earlier edition leaves the list as it is. So only the first idle append changes the outputs, as in the last release.
 
-**Cost.** If two idle appends differ only in their run options, a script that has made the first cannot be resumed after the second.
+**Review.** An independent check found that a script's idle append could then not be resumed after another by a different command, whose edition did not name it. So an idle append is now also known by the edition before it, which has the same rows.
 
-**Test.** `test_census_append.py::test_an_idle_append_that_is_repeated_writes_the_same_bytes`.
+**Cost.** None.
+
+**Test.** `test_census_append.py::test_an_idle_append_that_is_repeated_writes_the_same_bytes`; `test_resuming_appends.py::test_an_idle_append_is_passed_although_another_has_replaced_its_output`.

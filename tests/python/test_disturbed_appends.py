@@ -7,9 +7,14 @@ import pytest
 from test_publishing import hooked
 from test_rival_jobs import catalog_alone
 
+REFUSED = pytest.mark.known_issue("an-unsettled-store-is-refused-through-xarray")
+READ = "import blockwork as bw, xarray as xr; print(bw.compute(xr.open_zarr('s3://bucket/a.zarr').sst).values)"
 
-@pytest.mark.parametrize("writes", [1, 2], ids=["its tombstone", "its new metadata"])
-def test_compute_goes_on_after_a_death_between_an_arrays_metadata_and_the_root(jobs, s3, monkeypatch, script, writes):
+
+@pytest.mark.parametrize("writes, is_read", [(1, False), (2, False), pytest.param(2, True, marks=REFUSED)],
+                         ids=["its tombstone", "its new metadata", "and is read meanwhile"])
+def test_compute_goes_on_after_a_death_between_an_arrays_metadata_and_the_root(jobs, s3, monkeypatch, script, writes,
+                                                                               is_read):
     path, until_death = script("""
         import blockwork as bw, xarray as xr
         day = int(bw.arguments()[0])
@@ -31,6 +36,9 @@ def test_compute_goes_on_after_a_death_between_an_arrays_metadata_and_the_root(j
         assert append(0).wait() == 0
         until_death.extend(range(writes))
         assert append(1).wait() < 0
+        if is_read:
+            reader = jobs.spawn([sys.executable, "-c", READ], jobs.folder)
+            assert (reader.wait(), reader.stdout) == (0, "[0.5]\n"), reader.stderr
         again = append(1)
         assert (again.wait(), again.stdout) == (0, "[0.5, 1.5]\n"), again.stderr
 

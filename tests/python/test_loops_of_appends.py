@@ -31,9 +31,10 @@ print(table.snapshot.max())""")
     assert "".join(node.stdout for node in nodes) == "5\n"
 
 
-def test_parquet_in_a_bucket_may_be_named_with_a_closing_slash(jobs, s3):
+@pytest.mark.parametrize("key", ["e.parquet/", "run[1]/e.zarr"])
+def test_a_record_in_a_bucket_is_found_under_the_name_that_it_was_given(jobs, s3, key):
     files = short_record(jobs).files
     for end in 2, 3:
-        done = blockwork("census", *files[:end], "-o s3://bucket/e.parquet/ --append --processes 1")
+        done = blockwork("census", *files[:end], f"-o s3://bucket/{key} --append --processes 1")
         assert done.returncode == 0, done.stderr
     assert "appending 1 to the catalog's 2" in done.stderr

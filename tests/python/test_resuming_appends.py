@@ -51,7 +51,9 @@ def test_and_in_a_bucket(jobs, s3, table, field):
 
 
 @pytest.mark.long
-def test_and_although_each_append_draws_the_map_anew(jobs):
+@pytest.mark.parametrize("is_deleted", [False, pytest.param(True, marks=pytest.mark.known_issue(
+    "a-deleted-map-bars-the-resume-of-a-script-of-appends"))])
+def test_and_although_each_append_draws_the_map_anew(jobs, is_deleted):
     short_record(jobs)
     failed = fail_here("""
         for end in 2, 4:
@@ -59,7 +61,18 @@ def test_and_although_each_append_draws_the_map_anew(jobs):
         fail_once()
     """, "--dir", "job")
     last = Path("map.png").read_bytes()
+    if is_deleted:
+        Path("map.png").unlink()
     assert printed(jobs, ["resume", "job"]) == failed.stdout and Path("map.png").read_bytes() == last
+
+
+def test_an_idle_append_is_passed_although_another_has_replaced_its_output(jobs):
+    record = short_record(jobs, "nc", "nc")
+    record.run(0, 3)
+    failed = fail_here(script_for(record).partition("ends =")[0] + "print(census(0, 3))\nfail_once()", "--dir", "job")
+    for end in 3, 4:
+        record.run(0, end)
+        assert printed(jobs, ["resume", "job"]) == failed.stdout
 
 
 def test_it_can_be_started_again_too(jobs):

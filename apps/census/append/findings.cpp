@@ -83,6 +83,10 @@ bw::detail::Basis find_basis(const Findings& now, const std::vector<OutputPaths>
 bool is_sequel(const Note& own, const std::string& own_edition, const std::string& later) {
   const std::optional<Note> note = parsed(later);
   if (!note || note->before.value_or(Extent()).snapshots < own.now.snapshots) return false;
+  // An idle append has the rows of the edition before it, and the next idle one may not name it.
+  if (own.before == own.now && !own.past.empty() &&
+      std::ranges::count(note->past, own.past.back()) > 0)
+    return true;
   return note->root == digest_of(own_edition) ||
          std::ranges::count(note->past, name_in_past(own_edition)) > 0;
 }

@@ -151,8 +151,10 @@ std::vector<ListedFile> expand_patterns(const std::vector<std::string>& paths) {
         matches_of(path.substr(0, path.find_last_not_of('/') + 1), 0, false);
     all.insert(all.end(), found.begin(), found.end());
     if (!found.empty()) continue;
-    // A key may itself have such a letter.
-    if (!objects::Client().head(path)) refuse(path, "nothing matches this pattern");
+    // A key may itself have such a letter, and so may the name of a store.
+    if (!objects::Client().head(path) &&
+        !(path.ends_with(".zarr") && objects::Client().head(path + "/zarr.json")))
+      refuse(path, "nothing matches this pattern");
     all.push_back({path});
   }
   return all;
