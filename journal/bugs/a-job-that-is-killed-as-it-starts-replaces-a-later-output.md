@@ -8,7 +8,7 @@ Group: output. Kind: lost data. Rank: 3. State: fixed.
 
 **Cause.** A job can be resumed once it has its `job.json`, but notes what it has found only when its ledger has a record. So the resume's finding was the first.
 
-**Fix.** The launcher keeps its findings in its directory at once. A resume notes those, and if they are missing too, that it has found nothing.
+**Fix.** The launcher keeps its findings in its directory at once. A resume notes those, and so does a node that is given its command again. If they are missing too, a resume of anything but an append notes that it has found nothing.
 
 **Test.** `test_early_deaths.py::test_its_resume_replaces_only_what_it_had_found`.
 

@@ -12,4 +12,6 @@ Group: output. Kind: lost data. Rank: 3. State: fixed.
 
 **Test.** `test_damaged_registers.py::test_a_job_that_has_lost_its_findings_replaces_no_later_output`.
 
-**Cost.** None. A machine that is not resumed has only the ledger, so the guide still says to keep the registers with the record.
+**Review.** An independent check removed the whole ledger, which passed for `--from-start`. It no longer does.
+
+**Cost.** A job that has lost its ledger needs `--from-start` to replace its own earlier output, unless it gives the same bytes. A machine that is not resumed has only the ledger, so the guide still says to keep the registers with the record.

@@ -11,6 +11,7 @@ Group: output. Kind: broken promise. Rank: 3. State: fixed.
 **Fix.** An append whose note is otherwise that of the earlier edition leaves the list as it is. So only the first idle append changes the outputs, as in the last release.
 
 **Review.** An independent check found that a script's idle append could then not be resumed after another by a different command, whose edition did not name it. So an idle append is now also known by the edition before it, which has the same rows.
+The same check found that separate machines refused the same bytes in a new file, which now pass too.
 
 **Cost.** None.
 

@@ -11,6 +11,6 @@ Group: scripts. Kind: wrong answer. Rank: 2. State: fixed.
 **Fix.** `compute` notes it too. `bw.open`, `open_labels` and all else that takes paths refuse such a record, and every call refuses a lazy array of it among its arguments, unless the append has returned that. See [the journal](../records-that-are-ahead.md).
 [The script's own code](a-resumed-script-reads-ahead-in-a-record-of-compute.md) still reads ahead.
 
-**Cost.** Such a call is refused although it may select only the part that was there. So is one in a resumed script that has only repeated an early part of a longer record. Run that script again.
+**Cost.** Such a call is refused although it may select only the part that was there. So is one in a requeued script that has only repeated an early part of a longer record. Each append makes one more durable write.
 
 **Test.** `test_records_that_are_ahead.py::test_a_resumed_script_does_not_read_ahead_in_a_record_of_compute` and `test_nor_in_the_outputs_of_a_census`.

@@ -23,12 +23,10 @@ std::optional<Bytes> detail::earlier_basis(const RunOptions& options, const std:
 
 bool detail::is_starting_again() { return Handover::from_environment().from_start; }
 
-bool detail::is_program_repeated() {
-  const Handover handover = Handover::from_environment();
+bool detail::may_have_later_append(const RunOptions& options, const std::string& topic) {
   const char* const restarts = std::getenv("SLURM_RESTART_COUNT");
   const bool is_requeued = restarts != nullptr && std::string_view(restarts) != "0";
-  return !handover.pool &&
-         (handover.resumed || handover.finished_jobs > 0 || (is_requeued && is_in_batch_script()));
+  return (is_requeued && is_in_batch_script()) || earlier_basis(options, topic);
 }
 
 bool detail::is_in_batch_script() {

@@ -30,7 +30,8 @@ struct PreparedJob {
       false;                          // That says that the launchers which had its result are gone.
   std::optional<Epoch> resumed_in{};  // that of the record which a resume has found
   // For a resume (see first_findings.hpp): their ids, and the last record that was seen here.
-  std::optional<std::pair<std::vector<std::string>, std::optional<Record>>> first_findings{};
+  std::optional<std::pair<std::map<std::string, std::string>, std::optional<Record>>>
+      first_findings{};
 
   void tell_dir() const {
     if (std::exchange(is_dir_untold, false)) say("the job's directory is " + dir.path().string());

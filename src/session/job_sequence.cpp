@@ -161,6 +161,8 @@ Hash JobSequence::identity_in_place_of(Hash own) {
 // an earlier job's output meanwhile, that code may have read the wrong one, so this process must
 // never become the leader. For a job that had finished sooner, the earlier job has seen to that.
 void JobSequence::refuse_if_overtaken(const detail::Plan& plan) const {
+  // A machine that was started late passes appends as a resume does, or it might never catch up.
+  if ((plan.stands_in || plan.basis) && node_.first.finished_jobs > 0) return;
   // An append may have been published by then, although its result was saved only since.
   if (job_ <= (plan.stands_in ? node_.jobs_begun_before : node_.first.finished_jobs)) return;
   for (const std::string& path : paths_written_by(plan)) {
@@ -177,8 +179,8 @@ void JobSequence::refuse_if_overtaken(const detail::Plan& plan) const {
 
 // Later jobs have followed, so the chain has no place for this one to run in.
 bool JobSequence::reads_longer_record(Hash identity, const detail::Plan& plan) const {
-  if (plan.stands_in || !dir_.has_continued(job_) || !dir_.has_result(job_) ||
-      node_.result_of(job_).identity == identity)
+  if (plan.stands_in || job_ > node_.first.finished_jobs || !dir_.has_continued(job_) ||
+      !dir_.has_result(job_) || node_.result_of(job_).identity == identity)
     return false;
   return std::ranges::any_of(plan.provenance.inputs, [&](const std::string& input) {
     return std::ranges::any_of(records_found_, [place = place_of(input)](const std::string& left) {

@@ -1,7 +1,7 @@
 """A job dies after it has made its directory, and before its ledger has a record."""
 
 import pytest
-from harness import blockwork, wait_until
+from harness import BLOCKWORK, blockwork, wait_until, words
 
 
 def census(seed):
@@ -22,3 +22,17 @@ def test_its_resume_replaces_only_what_it_had_found(jobs, s3, has_later_job):
     confirmed = catalog.read_bytes()
     resumed = jobs.resume(early)
     assert (resumed.wait(), catalog.read_bytes() == confirmed) == (has_later_job, has_later_job), resumed.stderr
+
+
+def test_so_does_a_node_that_is_given_its_command_again(jobs, s3):
+    blockwork("secret secret", cwd=jobs.folder, check=True)
+    node = [BLOCKWORK, *words("node --name a --store a --listen 127.0.0.1 --machines 1 --secret secret",
+                              "--ledger s3://bucket/ledger --job first --"), BLOCKWORK, *words(census(2))]
+    s3.faults(reset=1, only="^PUT .*/first/record")
+    early = jobs.spawn(node, jobs.folder / "a")
+    wait_until(lambda: s3.counts().get("reset"), lambda: early.stderr)
+    early.kill()
+    s3.faults(reset=0)
+    blockwork(census(3), cwd=jobs.folder, check=True)
+    confirmed = (jobs.folder / "eddies.csv").read_bytes()
+    assert jobs.spawn(node, early.dir).wait() == 1 and (jobs.folder / "eddies.csv").read_bytes() == confirmed

@@ -1,6 +1,7 @@
 """A ledger has its record, but one of the registers beside that is lost or damaged."""
 
 import re
+import shutil
 from pathlib import Path
 
 import pytest
@@ -26,15 +27,16 @@ def register(pattern):
 
 
 @pytest.mark.parametrize("has_later_job", [False, True])
-def test_a_job_that_has_lost_its_findings_replaces_no_later_output(has_later_job):
+@pytest.mark.parametrize("is_all_lost", [False, True])
+def test_a_job_that_has_lost_its_findings_replaces_no_later_output(has_later_job, is_all_lost):
     bw.census(synthetic=(1, 1, 128, 256), output="t.csv", processes=1)
-    fail_here(WRITES.replace("FAULT", "fail_once"), "--dir", "job")
+    fail_here(WRITES.replace("FAULT", "lambda: 0" if is_all_lost else "fail_once"), "--dir", "job")
     if has_later_job:
         bw.census(synthetic=(2, 1, 128, 256), output="t.csv", processes=1)
     confirmed = Path("t.csv").read_text()
-    register("editions-*").unlink()
+    shutil.rmtree("job/ledger") if is_all_lost else register("editions-*").unlink()
     resumed = blockwork("resume job")
-    assert (resumed.returncode, Path("t.csv").read_text() == confirmed) == (has_later_job, has_later_job)
+    assert (resumed.returncode, Path("t.csv").read_text()) == ((1, confirmed) if has_later_job else (0, "n\n1\n"))
 
 
 def test_a_gap_among_the_publishers_does_not_end_the_script_with_0(jobs):

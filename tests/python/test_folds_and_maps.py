@@ -164,6 +164,15 @@ def test_an_array_whose_points_nothing_places_does_not_get_the_fold_of_another(n
         job.swap_ghosts("t", fold="scalar", like=like)
 
 
+@pytest.mark.known_issue("label-by-name-takes-the-fold-of-another-variable")
+def test_nor_does_one_that_label_is_given_by_its_name():
+    t, u = arctic("mom")[0], arctic("mom", "u")[0].rename(x="xq").reset_coords(drop=True)
+    job = bw.Job.like(t, ghost=1, periodic="x")
+    job.load(lambda block: dict(t=block.read(t), u=block.read(u)))
+    with pytest.raises(bw.BadInput):
+        job.label("u", above=0)
+
+
 def test_the_coordinates_of_a_block_go_on_too():
     def slope(sea):
         return (sea.t * sea.lat).differentiate("y")

@@ -104,6 +104,28 @@ def test_nothing_is_refused_while_no_later_append_has_been_made(jobs, write, rea
         assert (again.returncode, again.stdout) == (2, "") and (options or REFUSAL in again.stderr), again.stderr
 
 
+def test_nor_if_the_script_has_only_repeated_an_early_part(jobs):
+    bw.compute(xr.DataArray([1., 2], {"time": [0, 1]}, name="sst"), "out.nc", append_dim="time", processes=1).close()
+    fail_here(f"append(0)\nprint(int({CALL}))\nfail_once()", "--dir", "job")
+    assert printed(jobs, ["resume", "job"]) == "3\n"
+
+
+@pytest.mark.long
+def test_a_machine_that_is_slow_to_come_to_the_first_append_does_not_read_ahead(jobs):
+    Path("script.py").write_text(HEAD + f"""
+import time
+try:
+    os.mkdir("first")
+except FileExistsError:
+    while not os.path.exists("sum1"): time.sleep(.05)
+for day in 0, 1:
+    append(day)
+    pathlib.Path(f"sum{{day}}").write_text(str(int({CALL})))""")
+    nodes = start_nodes(jobs)
+    assert sorted(node.wait() for node in nodes) == [0, 2] and any(REFUSAL in node.stderr for node in nodes)
+    assert [Path(f"sum{day}").read_text() for day in (0, 1)] == ["1", "3"]
+
+
 def test_separate_machines_do_not_read_ahead(jobs):
     Path("script.py").write_text(HEAD + loop("append(day)", CALL))
     assert all(node.wait() == 1 and REFUSAL not in node.stderr for node in start_nodes(jobs))

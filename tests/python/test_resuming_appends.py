@@ -75,6 +75,12 @@ def test_an_idle_append_is_passed_although_another_has_replaced_its_output(jobs)
         assert printed(jobs, ["resume", "job"]) == failed.stdout
 
 
+@pytest.mark.long
+def test_so_is_one_on_separate_machines_that_the_script_has_repeated(jobs):
+    body = script_for(short_record(jobs)).partition("ends =")[0] + "ends = [census(0, 2) for _ in range(3)]\n"
+    assert resumed_on_nodes(jobs, body + "fail_once()\nprint(*ends)") == "1 1 1\n"
+
+
 def test_it_can_be_started_again_too(jobs):
     record = short_record(jobs)
     fail_here(script_for(record), "--dir", "job")

@@ -45,9 +45,9 @@ std::optional<Bytes> earlier_basis(const RunOptions& options, const std::string&
 
 bool is_starting_again();  // by --from-start
 
-// Whether this process runs code that an earlier one has run for the same request: in a resume,
-// after a requeue, or on a machine that has come late.
-bool is_program_repeated();
+// Whether a job that this program has yet to pass may have kept a Basis with that topic. After a
+// requeue, it may lie in a directory that this process does not know.
+bool may_have_later_append(const RunOptions& options, const std::string& topic);
 
 // Whether `blockwork slurm` runs this process. A script that is requeued gives its commands again.
 bool is_in_batch_script();

@@ -170,7 +170,7 @@ class StagedOutput : public Interface,
  private:
   // That of what has the name now, if it counts as this publication although its stamp differs.
   std::optional<std::string> other_stamp_of(const OutputSummary& own) const {
-    if (auto stamp = stamp_of_sequel(destination_, own.drafts)) return stamp;
+    if (auto stamp = stamp_of_sequel(destination_, own.stamp, own.drafts)) return stamp;
     if (own.is_amended || own.stamp.empty()) return std::nullopt;
     return stamp_of_restored(destination_, own.stamp, own.drafts);
   }

@@ -30,14 +30,16 @@ bool has_own_note(const Destination& destination) try {
 
 }  // namespace
 
-std::optional<std::string> stamp_of_sequel(const Destination& destination,
+std::optional<std::string> stamp_of_sequel(const Destination& destination, const std::string& stamp,
                                            const std::set<std::string>& drafts) try {
   const auto& is_sequel = destination.succession().is_sequel;
   if (!is_sequel || drafts.empty()) return std::nullopt;
   const std::optional<Occupant> occupant = destination.area().occupant();
   if (!occupant || !occupant->obstacle.empty()) return std::nullopt;
   const std::string edition = occupant->edition();
-  if (edition.empty() || drafts.contains(edition)) return std::nullopt;
+  // An idle append may have published the same edition again, as a file with another stamp.
+  const bool is_own = drafts.contains(edition) && (stamp.empty() || stamp == occupant->stamp);
+  if (edition.empty() || is_own) return std::nullopt;
   const std::string note = note_of(destination, *occupant);
   const bool extends =
       std::ranges::any_of(drafts, [&](const std::string& id) { return is_sequel(id, note); });

@@ -21,7 +21,7 @@ class Successor {
 
 // The stamp of what has the output's name, if that extends one of these drafts: see
 // Succession::is_sequel.
-std::optional<std::string> stamp_of_sequel(const Destination& destination,
+std::optional<std::string> stamp_of_sequel(const Destination& destination, const std::string& stamp,
                                            const std::set<std::string>& drafts);
 
 // The same if it is one of those drafts, put back in its bucket. Its ETag then differs from

@@ -41,6 +41,11 @@ def succession_of(path: Any, dataset: Any, dim: Hashable) -> Succession:
     return Succession(stamp, hashlib.sha256((stamp + identity_of(labels)).encode()).hexdigest()[:32])
 
 
+def topic_of(path: Any) -> str:
+    """By this a job notes that it extends the record. Machines may have that in other folders."""
+    return "compute " + ascii(os.path.basename(os.fspath(path).rstrip("/")))
+
+
 def names_for_blocks(dataset: Any) -> list[Hashable]:
     """The script computes the others: small coordinates, the bounds of dates, single numbers and texts."""
     def is_for_blocks(name: Hashable, variable: Any) -> bool:

@@ -18,7 +18,7 @@ from .._plans._block import Block
 from .._reading._lazy import sharing_reads
 from .._writing import _outputs
 from .._writing._dataset_output import Box, DatasetOutput
-from ._appending import Succession, names_for_blocks
+from ._appending import Succession, names_for_blocks, topic_of
 from ._compute_blocks import ComputeBlocks
 from ._dataset_call import DatasetCall, UnbroadcastFields, check_fits_in_script, identity_of, is_real, slices_in
 
@@ -65,6 +65,8 @@ class Computation:
         self._call = DatasetCall("compute", self._fields, self._arrays.values(), *self._blocks.grid(),
                                  self._blocks.options, only_write=output is not None)
         self._call.job._other_inputs.append(self._original)
+        if self._succession:
+            self._call.job._plan.note_append(topic_of(output))
         self._call.job.record_settings(chunks=self._named, fixed_types=json.dumps(self._fixed_types))
         self._derived = repr(list(self._arrays)), identity_of(self._frame.variables)
         if output is None:

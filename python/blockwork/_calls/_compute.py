@@ -8,6 +8,7 @@ from typing import Any
 from .. import _engine
 from .._errors import BadInput
 from .._fingerprint._arguments import library_call
+from .._launching import _options
 from .._reading import _ahead, _arrays_ahead
 from .._reading._graphs import given_name
 from .._writing import _encoding, _outputs
@@ -85,8 +86,9 @@ def _compute_dataset(dataset: Any, output: Any, chunks: Any, append_dim: Hashabl
     record = _outputs.absolute(output).rstrip("/")
     succession = _appending.succession_of(output, dataset, append_dim)
     append = _appending.Append(output, dataset, append_dim, encoding) if succession.stamp else None
-    may_be_behind = _engine.is_program_repeated() and not _ahead.has_been_reached(record)
-    _ahead.note([record], bool(may_be_behind and append and append.is_followed()))
+    may_be_ahead = append is not None and append.is_followed() and not _ahead.has_been_reached(record)
+    _ahead.note([record], may_be_ahead and _engine.may_have_later_append(_options.run_options(options),
+                                                                         _appending.topic_of(output)))
     if not append:
         return Computation(dataset, named, encoding, options, succession, fixed_types).run(output)
     if append.end_in_record is not None:

@@ -25,7 +25,7 @@ def is_any() -> bool:
 
 
 def has_been_reached(output: str) -> bool:
-    """Whether an append of this process has come to the end of that record."""
+    """Whether an append of this process has found that record not to be ahead."""
     return _place_of(output) in _reached
 
 
