@@ -27,6 +27,14 @@ void add_unchanged_flag(CLI::App& app) {
       "your word that nothing which bears on the answer has changed since the job began");
 }
 
+void add_any_order_flag(CLI::App& app) {
+  // Keeps saved work that would be refused; there is no gain to measure. It is off because two
+  // orders would be mixed in the answer if they do matter (journal/orders-of-sets.md).
+  app.add_flag_callback(
+      "--any-order", [] { setenv(bw::any_order_variable, "1", 1); },
+      "your word that what a refusal names, such as a set's order, cannot change the answer");
+}
+
 void become(const std::string& program, const Words& command) {
   std::vector<char*> argv;
   for (const std::string& word : command) argv.push_back(const_cast<char*>(word.c_str()));

@@ -163,11 +163,7 @@ int resume(const Words& words) {
   // all saved work is lost. Give it when a pause or a refusal says to (journal/operators.md).
   app.add_flag("--from-start", handover.from_start, "drop the commit and load the input again");
   add_unchanged_flag(app);
-  // Keeps saved work that would be refused; there is no gain to measure. It is off because two
-  // orders would be mixed in the answer if they do matter (journal/orders-of-sets.md).
-  app.add_flag_callback(
-      "--any-order", [] { setenv(bw::any_order_variable, "1", 1); },
-      "your word that what a refusal names, such as a set's order, cannot change the answer");
+  add_any_order_flag(app);
   app.add_option_function<std::string>("--memory", override_memory,
                                        "for each machine, in place of what the job was given")
       ->type_name("SIZE");

@@ -49,6 +49,7 @@ void describe(CLI::App& app, bw::NodeOptions& node, Texts& texts) {
   app.add_option("--start", texts.start)->group("");
   app.add_option("--launch", texts.launch)->group("");
   add_unchanged_flag(app);
+  add_any_order_flag(app);
   app.add_option("--secret", node.secret, "a file from `blockwork secret`")->required();
   app.add_option("--ledger", texts.ledger, "a shared directory, s3://BUCKET/KEY, or etcd's URL,...")
       ->required();

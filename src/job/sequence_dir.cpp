@@ -141,6 +141,16 @@ bool SequenceDir::has_call_site(int job, Hash identity, const std::string& site)
   return is_there(folder_of(job) / name_of_call_site(identity, site));
 }
 
+void SequenceDir::forget_other_call_sites(int job, Hash identity, const std::string& site) const {
+  const std::set kept{name_of_call_site(identity, site), name_of_call_site(identity, "")};
+  std::error_code ignored;
+  for (const auto& entry : fs::directory_iterator(through_held(folder_of(job)), ignored)) {
+    const fs::path name = entry.path().filename();
+    if (name.native().starts_with("site-") && !name.has_extension() && !kept.contains(name))
+      fs::remove(entry.path(), ignored);
+  }
+}
+
 // The second write syncs the folder for both.
 void SequenceDir::note_call_site(int job, Hash identity, const std::string& site) const {
   storage::try_replace_file(folder_of(job) / name_of_call_site(identity, site), "", Durable::no);

@@ -72,6 +72,7 @@ class SequenceDir {
   // And one for each call site, since a machine may have entered a folder of its own.
   bool has_call_site(int job, Hash identity, const std::string& site) const;
   bool has_any_call_site(int job, Hash identity) const { return has_call_site(job, identity, ""); }
+  void forget_other_call_sites(int job, Hash identity, const std::string& site) const;
   void note_call_site(int job, Hash identity, const std::string& site) const;  // as far as it can
 
   // The exit status by which a leader under Slurm says that it was replaced while it held the lock

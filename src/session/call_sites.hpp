@@ -19,4 +19,10 @@ int jobs_skipped_before(const ProgramNode& node, int last, Hash identity, int se
 // work that was saved from another.
 void check_call_site(const ProgramNode& node, int job, Hash identity, const detail::Plan& plan);
 
+// The first notes which call a job is for; see Plan::call. The second gives a stand-in the place
+// of that call's finished job after job `last`, so that it takes no later stand-in's.
+void note_call(const ProgramNode& node, int job, const detail::Plan& plan);
+void note_place_of_stand_in(const ProgramNode& node, int last, Hash identity, int serial,
+                            const detail::Plan& plan);
+
 }  // namespace bw

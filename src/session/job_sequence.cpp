@@ -98,8 +98,10 @@ void JobSequence::come_to(Hash identity, const detail::Plan& plan) {
   if (job_ == 0 && dir_.has_continued(1)) check_run_of(1);       // the program may skip that job
   const int serial = static_cast<int>(plan.serial);
   jobs_not_made_ += jobs_skipped_before(node_, job_, identity, serial + jobs_not_made_, plan);
+  note_place_of_stand_in(node_, job_, identity, serial + jobs_not_made_, plan);
   find_job(identity, serial + jobs_not_made_, plan.stands_in);
   check_call_site(node_, job_, identity, plan);
+  note_call(node_, job_, plan);
   come_to_job(job_ <= node_.first.finished_jobs);
   if (!plan.is_closed) plan_to_check_ = &plan;
 }

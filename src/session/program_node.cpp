@@ -174,7 +174,12 @@ void ProgramNode::stop_if_asked() const {
 std::string ProgramNode::resume_command(bool from_start) const {
   JobFile file;
   file.node = first.node;
-  return bw::resume_command(JobDir(jobs_in(JobDir(first.node->dir)).back()), file, from_start);
+  const JobDir latest(jobs_in(JobDir(first.node->dir)).back());
+  if (latest.holds_job() || first.node->is_slurms || first.pool)
+    return bw::resume_command(latest, file, from_start);
+  // This machine has launched no job yet, so `blockwork resume` would not know its command.
+  return from_start ? "the same blockwork node, with a new --jobs-dir, --ledger and --store"
+                    : "the same blockwork node";
 }
 
 void ProgramNode::save_draft(int job, Epoch epoch, const SavedResult& saved) const {

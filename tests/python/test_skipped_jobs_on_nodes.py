@@ -1,5 +1,6 @@
 """On separate machines too, a resume that skips one of several jobs with one fingerprint confuses none."""
 
+import shutil
 import sys
 from pathlib import Path
 
@@ -59,6 +60,44 @@ def test_a_job_in_the_place_of_another_is_refused(jobs):
     assert "--any-order" not in ended(resume_nodes(jobs), 2)
     assert "--unchanged --any-order" in ended(resume_nodes(jobs, "--unchanged"), 2)
     assert ended(resume_nodes(jobs, "--from-start"), 0) == "2\n"
+
+
+def test_a_job_that_had_failed_does_not_get_the_result_of_the_one_that_took_its_place(jobs):
+    make_ensemble(jobs.folder, "12")
+    (jobs.folder / "2/namelist").unlink()
+    ended(start_nodes(jobs), 1)
+    (jobs.folder / "left").write_text("13")
+    ended(resume_nodes(jobs, "--unchanged"), 1)
+    mend(jobs.folder, "12")
+    assert "job 2 was launched from another" in ended(resume_nodes(jobs, "--unchanged"), 2)
+
+
+def test_new_machines_are_given_remedies_that_need_no_earlier_store(jobs):
+    def again(*more):
+        return [jobs.spawn([*node.process.args[:2], *more, *node.process.args[2:]], node.dir) for node in nodes]
+
+    make_ensemble(jobs.folder, "1")
+    ended(nodes := start_nodes(jobs), 1)
+    mend(jobs.folder, "2")
+    for node in nodes:
+        shutil.rmtree(node.dir)
+    assert "blockwork resume" not in ended(again(), 2)
+    assert "the same blockwork node --unchanged --any-order" in ended(again("--unchanged"), 2)
+    assert ended(again("--unchanged", "--any-order"), 0) == "1\n"
+
+
+def test_a_finished_append_is_not_taken_for_the_same_call_further_on(jobs):
+    (jobs.folder / "script.py").write_text("""if True:
+        import os, sys, blockwork as bw, xarray as xr
+        sst = xr.DataArray([1., 2], {"time": [0, 1]}, name="sst")
+        bw.compute(sst, "out.nc", append_dim="time")
+        total = bw.reduce(sst, "sum", output="total.nc")
+        bw.compute(sst, "out.nc", append_dim="time")
+        print(float(total)) if os.path.exists("mended") else sys.exit(1)
+    """)
+    ended(start_nodes(jobs), 1)
+    (jobs.folder / "mended").touch()
+    assert ended(resume_nodes(jobs), 0) == "3.0\n" and not (jobs.folder / "jobs/job-4").exists()
 
 
 def test_a_commit_from_another_turn_of_a_loop_is_used_only_on_the_word(jobs):

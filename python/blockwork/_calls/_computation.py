@@ -21,6 +21,7 @@ from .._writing._dataset_output import Box, DatasetOutput
 from ._appending import Succession, names_for_blocks
 from ._compute_blocks import ComputeBlocks
 from ._dataset_call import DatasetCall, UnbroadcastFields, check_fits_in_script, identity_of, is_real, slices_in
+from ._standing_in import name_call
 
 
 def _fields_of(arrays: Mapping[Hashable, Any]) -> UnbroadcastFields:
@@ -65,6 +66,8 @@ class Computation:
         self._call = DatasetCall("compute", self._fields, self._arrays.values(), *self._blocks.grid(),
                                  self._blocks.options, only_write=output is not None)
         self._call.job._other_inputs.append(self._original)
+        if self._succession is not None:
+            name_call(self._call.job)
         self._call.job.record_settings(chunks=self._named, fixed_types=json.dumps(self._fixed_types))
         self._derived = repr(list(self._arrays)), identity_of(self._frame.variables)
         if output is None:
