@@ -1,5 +1,6 @@
 """Blockwork computes nothing for a script from what only its later jobs have put in an output."""
 
+import signal
 import sys
 from pathlib import Path
 
@@ -167,6 +168,26 @@ print(first)""")
     stalled, leader = sorted(nodes, key=lambda node: node.process.pid == int(Path("leader").readlink().name))
     leader.kill()
     assert (stalled.wait(), stalled.stdout) == (1, "") and "leaves the program to them" in stalled.stderr
+
+
+@pytest.mark.long
+@pytest.mark.known_issue("a-machine-that-is-paused-inside-an-append-quits")
+def test_one_that_is_paused_inside_an_append_is_not_told_to_move_the_record(jobs):
+    Path("script.py").write_text(HEAD + """
+import time
+append(0)
+with contextlib.suppress(FileExistsError):
+    os.symlink(str(os.getpid()), "leader")
+while not os.path.exists("paused"): time.sleep(.05)
+append(1)""")
+    nodes = start_nodes(jobs)
+    wait_until(Path("leader").is_symlink, lambda: [node.stderr for node in nodes])
+    paused, leader = sorted(nodes, key=lambda node: node.process.pid == int(Path("leader").readlink().name))
+    paused.process.send_signal(signal.SIGSTOP)
+    Path("paused").touch()
+    leader.wait()
+    paused.process.send_signal(signal.SIGCONT)
+    assert paused.wait() == 0, paused.stderr
 
 
 def test_jobs_on_what_appends_return_are_computed_again_on_separate_machines(jobs):
