@@ -25,9 +25,10 @@ A job's call site is the lines of the analyst's code from which it is launched, 
 
 The count of `enumerate` is left out, since it begins anew when a script lists only what is left to do. So are the random names of temporary folders, and what `leave_out_of_fingerprint` names.
 
-Under `map`, an executor or `while True` no loop has a variable, so the arguments of the called function stand in. Lists and objects among them are left out, since they may hold the results so far. A loop over `range(len(left))` also counts by that length.
+Under `map`, an executor or `while True` no loop has a variable, so the arguments of the called function stand in. Lists and objects among them are left out, and so are the floats in a dict, since they may hold the results and timings so far. A loop over `range(len(left))` also counts by its item.
+We first counted lists and dicts by their length. An independent review then dropped the last member, and each job got the next one's result. For the same reason, a countdown matches only the job with the same number of launches before it.
 
 ## On separate machines
 
 They must all decide alike, so a job from another call site cannot become a new one there. At first the fingerprint covered the call site under Slurm, and other nodes had none. That [lost the folder](bugs/a-resume-under-slurm-gives-a-member-the-result-of-another-folder.md), and no word could overrule a harmless difference.
-Now each machine notes its call site in the shared directory. A resume takes the earlier job that has its call site, and is refused if the job in its place has saved work from another. Machines of one launch may differ, as when each enters a folder of its own.
+Now each machine notes its call site in the shared directory. A resume takes the earlier job that has its call site, and is refused if the job in its place has saved work from another. A job that takes the place of one which has saved nothing deletes that one's notes. Machines of one launch may differ, as when each enters a folder of its own.

@@ -50,6 +50,19 @@ def test_each_job_gets_its_own_result_and_is_computed_once(row, last):
     check_resume(SCRIPTS[row], last)
 
 
+@pytest.mark.parametrize("loop", [
+    "left = dict.fromkeys(left)\nwhile left:\n    model(min(left))\n    del left[min(left)]",
+    "count = len(left)\nwhile count > 0:\n    model(left[-count])\n    count -= 1"])
+def test_no_results_are_shifted_if_the_last_job_is_dropped(loop):
+    fail_here(MODEL.replace("LAST", "3") + "left = range(1, 5 - first)\n" + loop, "--dir", "job")
+    assert blockwork("resume job --unchanged").stdout == "12"
+
+
+def test_timings_among_the_arguments_make_no_job_another():
+    check_resume("import random\ndef step(given): model(given['member'])\n"
+                 "list(map(step, [dict(member=one, seconds=random.random()) for one in range(first, 4)]))", 3)
+
+
 def test_so_it_is_if_the_code_names_a_directory_for_each():
     check_resume("for member in range(first, 4):\n    model(member, dir=f'job{member}')", 1, options=())
 

@@ -13,6 +13,7 @@ import functools
 import inspect
 import linecache
 import os
+import re
 from collections.abc import Callable, Container, Iterator
 from pathlib import Path
 from types import FrameType, FunctionType
@@ -25,10 +26,12 @@ from ._circumstances import is_temporary
 from ._code import is_analysts
 from ._digest import _is_start_time, digest_of
 
-Loop = tuple[int, int, dict[str, Callable[[Any], Any]]]  # its first and last line, and what counts of each variable
+Rule = Callable[[Any, FrameType], Any]  # what counts of a variable's value, or None
+Loop = tuple[int, int, dict[str, Rule]]  # its first and last line, and its variables
 Call = tuple[int, int, str]  # its first and last line, and the name that it calls
 
-_VALUES = (int, float, str, tuple, dict, os.PathLike, datetime.date, np.generic)
+_NAMES = (int, str, os.PathLike, datetime.date, np.integer, np.datetime64)  # the types of what may name a member
+_launched: list[None] = []  # has an item for each call site so far
 
 
 def _names_in(node: ast.AST) -> list[str]:
@@ -39,39 +42,52 @@ def _is_call_of(node: ast.AST, name: str) -> TypeGuard[ast.Call]:
     return isinstance(node, ast.Call) and _names_in(node.func) == [name]
 
 
-def _whole(value: Any) -> Any:
+def _whole(value: Any, frame: FrameType) -> Any:
     return [value]
 
 
-def _count(value: Any) -> Any:
-    """None unless it is a count, or has one."""
-    if type(value) is int or issubclass(type(value), np.integer):
-        return value
-    with contextlib.suppress(Exception):  # A class may say with any exception that it has no length.
-        return len(value)
-    return None
+def _unless_time(value: Any, frame: FrameType) -> Any:
+    if type(value) is int:
+        return _countdown_or_members(value, frame)
+    return None if isinstance(value, (float, datetime.datetime, datetime.timedelta)) else [value]
 
 
-def _list_or_count(value: Any) -> Any:
-    return list(value) if type(value) in (list, collections.deque) else _count(value)
+def _count_or_members(value: Any, frame: FrameType) -> Any:
+    if type(value) in (list, collections.deque, dict):
+        return list(value)
+    return value if type(value) in (int, set) else None
 
 
-def _variables_of_for(loop: ast.For | ast.comprehension) -> dict[str, Callable[[Any], Any]]:
+def _countdown_or_members(value: Any, frame: FrameType) -> Any:
+    """A countdown is lower by one whether the script skips its first job or its last, so it must match no other job."""
+    return [value, len(_launched)] if type(value) is int else _count_or_members(value, frame)
+
+
+def _item(index: str, values: Any, frame: FrameType) -> Any:
+    is_list = type(values) in (list, tuple, range) or (type(values) is np.ndarray and values.ndim == 1)
+    return list(values[at:at + 1]) if is_list and type(at := _variable(frame, index)) is int else None
+
+
+def _variables_of_for(loop: ast.For | ast.comprehension) -> dict[str, Rule]:
     """A count begins anew if the script lists only what is left to do. So that of `enumerate` is left out, and that of
-    `range(len(left))` comes with its end."""
-    target, ends = loop.target, []
+    `range(len(left))` comes with its item."""
+    target = loop.target
     if _is_call_of(loop.iter, "enumerate") and isinstance(target, ast.Tuple):
         target = target.elts[-1]
-    if _is_call_of(loop.iter, "range") and (bounds := loop.iter.args[:2]) and not any(map(_names_in, bounds[:-1])):
-        ends = _names_in(bounds[-1])
-    return dict.fromkeys(ends, _count) | dict.fromkeys(_names_in(target), _whole)
+    variables: dict[str, Rule] = {}
+    if _is_call_of(loop.iter, "range") and isinstance(target, ast.Name):
+        variables = dict.fromkeys(_names_in(loop.iter), functools.partial(_item, target.id))
+    variables.update(dict.fromkeys(_names_in(target), _whole))
+    return variables
 
 
-def _variables_of_while(loop: ast.While) -> dict[str, Callable[[Any], Any]]:
+def _variables_of_while(loop: ast.While) -> dict[str, Rule]:
     """Its condition may also name a deadline."""
-    assigned = [one.target.id for one in ast.walk(loop.test) if isinstance(one, ast.NamedExpr)]
-    return dict.fromkeys(_names_in(loop.test), _list_or_count) | dict.fromkeys(
-        assigned, lambda value: None if isinstance(value, (float, datetime.datetime, datetime.timedelta)) else [value])
+    counts_down = isinstance(loop.test, ast.Name) or re.fullmatch(r"\w+ (>|>=|!=) [01]", ast.unparse(loop.test))
+    variables: dict[str, Rule] = dict.fromkeys(_names_in(loop.test),
+                                               _countdown_or_members if counts_down else _count_or_members)
+    variables.update({one.target.id: _unless_time for one in ast.walk(loop.test) if isinstance(one, ast.NamedExpr)})
+    return variables
 
 
 @functools.lru_cache(maxsize=64)
@@ -115,7 +131,7 @@ def _variable(frame: FrameType, name: str) -> Any:
 def _loop_variables(frame: FrameType) -> Iterator[tuple[str, Any]]:
     for _, _, variables in _around(frame)[0]:
         for name, what_counts in variables.items():
-            if (value := what_counts(_variable(frame, name))) is not None:
+            if (value := what_counts(_variable(frame, name), frame)) is not None:
                 yield name, value
 
 
@@ -133,10 +149,18 @@ def _arguments(frame: FrameType, caller: FrameType | None) -> Iterator[tuple[str
         return
     given = inspect.getargvalues(frame)
     for name in filter(None, [*given.args, given.varargs]):
-        kind = type(value := given.locals.get(name))
-        if name != "self" and (issubclass(kind, _VALUES) or dataclasses.is_dataclass(kind)) and (
-                not _is_start_time(value)):
-            yield name, value
+        if name != "self" and (found := _names_among(given.locals.get(name))):
+            yield name, found
+
+
+def _names_among(value: Any) -> list[Any]:
+    """A float counts only by itself, since a dict may also hold how long each step has taken."""
+    if issubclass(kind := type(value), (float, np.floating)):
+        return [] if _is_start_time(value) else [value]
+    if dataclasses.is_dataclass(kind):
+        value = tuple(getattr(value, field.name, None) for field in dataclasses.fields(kind))
+    members = value.values() if issubclass(kind, dict) else value if issubclass(type(value), tuple) else [value]
+    return [one for one in members if issubclass(type(one), _NAMES) and not _is_start_time(one)]
 
 
 def _described(value: Any, depth: int = 4) -> str:
@@ -161,4 +185,5 @@ def call_site(left_out: Container[str], with_arguments: bool) -> tuple[list[int]
         if name not in left_out:
             words = f"{kind} `{name}`"
             turns[words] = turns.get(words, "") + _described(value)
+    _launched.append(None)
     return [frame.f_lineno for frame in frames], turns
