@@ -18,7 +18,7 @@ A pool's machines import the analyst's modules afresh. The digest refuses a job 
 ## The choice
 
 The client sends a digest of every variable, and the small, plain values themselves. A machine compares those of the modules that it has imported. If it lacks a value that differs, it answers with the places, and the client sends the call again with them.
-All values travel in one pickle, so two names for one list stay that. The state includes the attributes of classes, and the defaults, closures and caches of functions.
+All values travel in one pickle, so two names for one list stay that. The state includes the attributes of classes, and the defaults and closures of functions. An array and its views are filled in place, since their copies would be apart. The entries of a cache [are not sent](bugs/a-pool-computes-what-the-client-has-cached.md).
 
 A value that cannot be pickled or loaded, or has over 256 MB, is replaced by an object that refuses the job when it is used. So an open log beside a changed setting refuses nothing.
 If all that the modules lack are handles that are still `None`, they are left as they were imported, and open their own.

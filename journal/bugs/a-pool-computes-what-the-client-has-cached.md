@@ -1,15 +1,17 @@
 # A pool computes afresh what the client has in a cache
 
-Group: identity. Kind: wrong answer. Rank: 3. State: fixed.
+Group: identity. Kind: wrong answer. Rank: 3. State: open.
 
 **Found by.** An independent check of pools. It breaks promise 148.
 
 **How it showed.** A function under `functools.cache` returned settings, which the script then changed. Or a variable had changed since the result was cached. The client's host used the cached result, and the pool a new one.
 
-**Cause.** A machine began with an empty cache.
+**Cause.** A machine begins with an empty cache.
 
-**Fix.** The entries are sent, and put into the machine's cache. We did not refuse every filled cache, since trying a function before sending it is ordinary. Entries that cannot be pickled, such as open files, or that have over 256 MB together, are still made anew.
+**Attempts.** d736f9e8 sent the entries, and put them into the machine's cache. An independent review got three new wrong answers from that, all from ordinary code, so we undid it.
+A cached `set_up()` never ran on the machines. A cached work array was parted from its view. And the keys of a cached method were unpickled before their class was whole.
+Refusing every filled cache would refuse anyone who tries a function before sending it. Calling the function on a machine and comparing the results has not been tried; it would refuse a work array, or a Dataset that the client has since loaded.
 
-**Test.** `test_state_on_a_pool.py`, the rows on caches.
+**To avoid it.** Pass settings as arguments, and call `cache_clear()` after changing what a cached function reads.
 
-**Cost.** The entries go with each call. They are read through the garbage collector, since Python has no call that lists them.
+**Test.** `test_state_on_a_pool.py::test_a_pool_has_a_cached_result_that_the_script_has_changed`, which is expected to fail.

@@ -133,6 +133,8 @@ SETTINGS = {
         f"import dask.array\nnames = {NAMES}\nweigh = lambda one, among: one * {WEIGHED.format('among')}\n"
         f"lazy = {lazy}\nvalue = lambda: int(np.sum(lazy.compute(scheduler='sync')))", {}, "resume")
        for how, lazy in [("by position", "dask.delayed(weigh)(1, names)"),
+                         ("in a dict", "dask.array.ones(1).map_blocks(lambda one, given: weigh(one, given['all']), "
+                                       "dict(all=names))"),
                          ("by name", "dask.array.ones(1).map_blocks(weigh, among=names)")]},
     "a set that is given to a method called add": (
         f"names = {NAMES}\nclass Sum:\n    def add(self, among): return {WEIGHED.format('among')}\n"

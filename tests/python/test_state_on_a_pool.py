@@ -1,4 +1,4 @@
-"""A pool has what the client's modules, caches and compiled functions hold, or it refuses the job."""
+"""A pool has what the client's modules and compiled functions hold, or it refuses the job."""
 
 import os
 import subprocess
@@ -76,27 +76,39 @@ SENT = {
     "a setting beside a log": ("BASE, log = 1, None\ndensity = lambda: BASE",
                                "sea.BASE, sea.log = 2, open('log', 'w')\nshow(hidden)", "2"),
     "a handle that is opened when it is needed": (HANDLE, "sea.density()\nshow(hidden)", "1000"),
-    "a module's cache": ("""
-        @functools.lru_cache
-        def settings(): return {"base": 1}
-        def density(): return settings()["base"]
-    """, "sea.settings()['base'] = 2\nshow(sea.density)\nshow(hidden)", "2 2"),
-    "a generator in a cache": ("@functools.cache\ndef rng(): return np.random.default_rng(1)", """
-        sea.rng()
-        show(lambda: sea.rng().random() < 1)
-        print(sea.rng().random() == np.random.default_rng(1).random())
-    """, "True False"),
     "the type of a set": ("", "wanted = {1, 2}\nshow(lambda: type(wanted) is set and sum(list(wanted)))\n"
                               "names = set('abcdefghij')\nshow(lambda: type(names) is set)", "3 True"),
-    "a script's caches": ("", """
-        for cache in functools.cache, functools.lru_cache(9), functools.lru_cache(typed=True):
-            gain = 1
-            times = cache(lambda a=1, b=1: gain * np.sum(a) * b)
-            total = lambda: times() + times(2) + times((1, 2)) + times(2., 2) + times(1, b=5) + times(b=3, a=2)
-            total()
-            gain = 100
-            show(lambda: total() + times(7))
-    """, "721.0 721.0 721.0"),
+    "a cached set-up": ("""
+        import os
+        @functools.cache
+        def set_up(): os.environ["SEA_BASE"] = "2"
+        def density(): return set_up() or os.getenv("SEA_BASE")
+    """, "sea.density()\nshow(sea.density)", "2"),
+    "a work array and its view": ("""
+        padded = np.zeros(40_000)
+        interior = padded[1:-1]
+        def density(base=2):
+            interior[:] = base
+            return padded[1]
+    """, "sea.density(1)\nshow(hidden)", "2.0"),
+    "an unused value that cannot be loaded": ("""
+        class BadFile(Exception):
+            def __init__(self, path, why): super().__init__(path + why)
+        def density(): return 1
+    """, "sea.kept = sea.BadFile('a.nc', 'is short')\nshow(hidden)", "1"),
+    "a compiled helper with its caller's options": ("", """
+        import numba
+        base = 8.
+        helper = numba.njit(lambda depth: base / depth)
+        kernel = numba.njit(error_model="numpy")(lambda depth: helper(depth))
+        kernel(2.)
+        show(lambda: kernel(2.))
+    """, "4.0"),
+    "a set that Dask passes, and that is only counted": ("", """
+        import dask.array
+        lazy = dask.array.ones(1).map_blocks(lambda one, among: one * len({"a", "z"} & among), set("abc"), dtype="f8")
+        show(lambda: lazy.compute(scheduler="sync")[0])
+    """, "1.0"),
     "a cache of handles": ("", """
         import threading
         lock = functools.cache(lambda: threading.Lock())
@@ -162,6 +174,14 @@ REFUSED = {
         gain = 3
         show(lambda: power(3))
     """, "8", "`power`"),
+    "a flag in compiled code": ("", """
+        import numba
+        in_kelvin = True
+        celsius = numba.njit(lambda heat: heat - 273.15 if in_kelvin else heat)
+        celsius(1.)
+        in_kelvin = False
+        show(lambda: celsius(1.))
+    """, "", "Numba has compiled"),
     "an array in compiled code": ("", """
         import numba
         gains = np.ones(9)
@@ -193,3 +213,10 @@ def test_or_else_it_refuses_the_job(tmp_path, pool, row):  # noqa: F811
     module, script, right, refusal = REFUSED[row]
     done = run(tmp_path, module, script, "--pool", pool)
     assert (done.returncode, done.stdout.split()) == (2, right.split()) and refusal in done.stderr, done.stderr
+
+
+@pytest.mark.known_issue("a-pool-computes-what-the-client-has-cached")
+def test_a_pool_has_a_cached_result_that_the_script_has_changed(tmp_path, pool):  # noqa: F811
+    module = "@functools.cache\ndef settings(): return {'base': 1}\ndef density(): return settings()['base']"
+    done = run(tmp_path, module, "sea.settings()['base'] = 2\nshow(sea.density)", "--pool", pool)
+    assert (done.returncode, done.stdout) in [(0, "2\n"), (2, "")]

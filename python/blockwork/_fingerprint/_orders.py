@@ -11,6 +11,7 @@ import dis
 import enum
 import functools
 import inspect
+import itertools
 import numbers
 import random
 import sys
@@ -176,11 +177,16 @@ def arguments_in(layers: Iterable[Any]) -> list[Any]:
     """Further roots for `Orders`: what these layers of Dask pass to the analyst's functions."""
     found: dict[Any, Any] = {}
     for layer in layers:
-        shared = [one for one, axes in getattr(layer, "indices", ()) if axes is None]
         for function, given, keywords in map(_call_in, [layer.task] if hasattr(layer, "task") else layer.values()):
-            if _is_own_function(function.func if type(function) is functools.partial else function):
-                found |= {id(one): one for one in [function, *filter(_is_set, [*given, *shared])]}
-                found |= {(name, id(one)): types.SimpleNamespace(**{name: one}) for name, one in keywords.items()}
+            if hasattr(layer, "task"):  # Its task only refers to these.
+                given = [one for one, _ in layer.indices]
+            if type(function) is functools.partial:
+                function, given, keywords = function.func, [*function.args, *given], function.keywords | keywords
+            if _is_own_function(function):
+                code = function.__code__
+                names = itertools.chain(code.co_varnames[:code.co_argcount], itertools.repeat(""))
+                found |= {(name, id(one)): types.SimpleNamespace(**{name: one})
+                          for name, one in [*zip(names, given), *keywords.items()] if _parts(one) or _is_set(one)}
     return list(found.values())
 
 

@@ -28,23 +28,26 @@ def _dispatcher_of(value: Any) -> Any:
     return getattr(value, "_dispatcher", None) if kinds & {"numba.DUFunc", "numba.GUFunc"} else None
 
 
-def _is_librarys(value: Any) -> bool:
+def _is_librarys(name: str, value: Any) -> bool:
+    """Whether it is a library's module, or its function under that function's own name."""
     code = getattr(value, "__wrapped__", value) if callable(value) else value
-    return (callable(code) or type(code) is ModuleType) and not is_analysts_code(code)
+    is_code = type(code) is ModuleType or (callable(code) and getattr(code, "__name__", name) == name)
+    return is_code and not is_analysts_code(code)
 
 
 def _lines(compiled: Any) -> collections.Counter[str]:
-    """Without the pickles, which are messages and code in object mode."""
-    return collections.Counter(_NAMES.sub(r"\1", line) for line in compiled.library.get_llvm_str().splitlines()
-                               if "pickle" not in line)
+    """And each function as a whole. The pickles are left out, since they are messages and code in object mode."""
+    lines = [_NAMES.sub(r"\1", line) for line in compiled.library.get_llvm_str().splitlines() if "pickle" not in line]
+    return collections.Counter([*lines, *re.findall(r"^define .*?^}", "\n".join(lines), re.M | re.S)])
 
 
-def _compiled_again(dispatcher: Any, signature: Any) -> Any:
+def _compiled_again(dispatcher: Any, signature: Any, inherited: dict[str, Any]) -> Any:
     """None if it cannot be. A machine then says why."""
     own = dispatcher.py_func
     function = FunctionType(own.__code__, dict(own.__globals__), own.__name__, own.__defaults__, own.__closure__)
     try:
-        fresh = type(dispatcher)(function, locals=dispatcher.locals, targetoptions=dict(dispatcher.targetoptions))
+        options = inherited | dispatcher.targetoptions
+        fresh = type(dispatcher)(function, locals=dispatcher.locals, targetoptions=options)
         function.__globals__.update({name: fresh for name, one in own.__globals__.items() if one is dispatcher})
         fresh.compile(signature)
         return next(one for one in fresh.overloads.values() if one.signature == signature)
@@ -52,26 +55,31 @@ def _compiled_again(dispatcher: Any, signature: Any) -> Any:
         return None
 
 
-def _is_stale(dispatcher: Any, compiled: Any) -> bool:
+def _is_stale(dispatcher: Any, compiled: Any, inherited: dict[str, Any]) -> bool:
     """Code in object mode looks its variables up as it runs. Code from Numba's cache on disk cannot be listed."""
     if compiled.objectmode or isinstance(compiled.type_annotation, str):
         return False
 
     def new_lines() -> collections.Counter[str]:
-        return _lines(_compiled_again(dispatcher, compiled.signature) or compiled) - _lines(compiled)
+        return _lines(_compiled_again(dispatcher, compiled.signature, inherited) or compiled) - _lines(compiled)
 
     # A line that only one compilation has is a matter of chance.
     return bool((found := new_lines()) and found & new_lines())
 
 
 def refuse_stale_functions(values: Iterable[Any]) -> None:
-    for dispatcher in (one for one in map(_dispatcher_of, values) if one is not None and one.overloads):
+    dispatchers = [one for one in map(_dispatcher_of, values) if one is not None and one.overloads]
+    # A function inherits these options from the caller for which it was compiled, which the job need not name.
+    fast = [False, True, *(flags for one in dispatchers if type(flags := one.targetoptions.get("fastmath")) is set)]
+    inherited = [{}, *({"fastmath": flags, "error_model": model} for flags in fast for model in ("python", "numpy"))]
+    for dispatcher in dispatchers:
         function = dispatcher.py_func
-        if not is_analysts_code(function) or all(_is_librarys(one) for _, _, one in variables_of(function)):
+        if not is_analysts_code(function) or all(_is_librarys(name, one) for name, _, one in variables_of(function)):
             continue
         state = digest_of(function), len(dispatcher.overloads)
         versions = list(dispatcher.overloads.values()) if _passed.get(dispatcher) != state else []
-        if any(_is_stale(dispatcher, one) for one in versions):
+        choices: list[Any] = inherited if type(dispatcher).__name__ == "CPUDispatcher" else [{}]
+        if any(all(_is_stale(dispatcher, one, options) for options in choices) for one in versions):
             raise BadInput(f"Numba has compiled `{function.__name__}` with other values than its variables have now, "
                            "and a pool's machines would use the new ones: define that function again, or run this job "
                            "here, with pool=False")

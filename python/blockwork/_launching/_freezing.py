@@ -23,12 +23,11 @@ from .._plans._block import Answer, Merged
 from .._plans._grid import Grid
 from .._reading._datasets import Dataset, Variable
 from .._reading._xarray import _NETCDF
-from . import _caches
 from ._compiled import refuse_stale_functions
 from ._held_files import HeldByXarray, recipe_of_map
 from ._imported_values import ReceivedValues, SentValues
 from ._loaded_code import LoadedCode
-from ._module_state import CannotLoad, ModuleState
+from ._module_state import CannotLoad, ModuleState, is_cache
 from ._settings import Settings
 from ._shared_objects import Place, SharedObjects
 
@@ -188,16 +187,14 @@ class Freezer(cloudpickle.Pickler):
             return functools.cached_property, (value.func,), {"attrname": value.attrname}
         if _dispatches(value) and value.__module__ == "__main__":
             return functools.singledispatch, (value.__wrapped__,), dict(value.registry), None, None, _register
-        if _caches.is_cache(value) and value.__module__ == "__main__":
-            entries = _caches.entries_of(value) if self.shared is not None else []
-            return (_cached, (value.__wrapped__, value.cache_parameters()),
-                    entries if entries and self.can_send(entries) else None, None, None, _caches.fill)
+        if is_cache(value) and value.__module__ == "__main__":
+            return _cached, (value.__wrapped__, value.cache_parameters())
         return None
 
     def can_send(self, value: Any) -> bool:
         """It also tells `shared` of the generators in that value."""
         try:
-            _TrialFreezer(self._job, self.shared, _Counter()).dump(value)
+            Freezer(self._job, self.shared, _Counter()).dump(value)
         except Exception:  # A class may say with any exception that it cannot be pickled.
             return False
         return True
@@ -213,12 +210,6 @@ class _Counter(io.BytesIO):
         if self.count > _MAX_UNNAMED_BYTES:
             raise OverflowError
         return size
-
-
-class _TrialFreezer(Freezer):
-    def can_send(self, value: Any) -> bool:
-        """A cache's entries may lead back to it."""
-        return False
 
 
 class FreezerOfCalls(Freezer):
@@ -340,9 +331,9 @@ class Fingerprint:
                            "sorted() and zlib.crc32(), or run this job here, with pool=False")
 
 
-def thaw(unpickler: pickle.Unpickler) -> Any:
+def thaw(unpickler: pickle.Unpickler, errors: Any = (ImportError, AttributeError, OSError)) -> Any:
     try:
         return unpickler.load()
-    except (ImportError, AttributeError, OSError) as error:
+    except errors as error:
         raise CannotLoad(f"the pool's machines cannot load the job ({error}). They must see your modules and files "
                          "under the same paths, as they are in this process") from None

@@ -21,13 +21,11 @@ from .._errors import BadInput
 from .._fingerprint._code import is_analysts
 from .._fingerprint._digest import Digest, Lookup
 from .._fingerprint._orders import InOrder
-from . import _caches
 from ._shared_objects import Place, _is_generator
 
 _PLAIN = {type(None), bool, int, float, complex, str, bytes, range, slice, pathlib.PosixPath, datetime.date,
           datetime.datetime, datetime.timedelta}
 _MAX_NUMBERS = 10_000  # More are data, which would be sent with every call.
-_ENTRIES = "the cache"  # the last key of the place of a cache's entries
 _ABSENT: Any = object()
 
 
@@ -79,6 +77,10 @@ def _is_setting(value: Any) -> bool:
     return True
 
 
+def is_cache(value: Any) -> bool:
+    return type(value).__name__ == "_lru_cache_wrapper"
+
+
 def _is_unset(value: Any) -> bool:
     return value is None or value is _ABSENT or (type(value) in (dict, list) and not value)
 
@@ -87,7 +89,7 @@ def _home_of(value: Any) -> Place | None:
     """The place at which an import makes it, if it is a module, a class or a function."""
     if issubclass(kind := type(value), ModuleType):
         return tuple(str(vars(value).get("__name__")).rsplit(".", 1))
-    if not (issubclass(kind, (type, FunctionType, staticmethod, classmethod)) or _caches.is_cache(value)):
+    if not (issubclass(kind, (type, FunctionType, staticmethod, classmethod)) or is_cache(value)):
         return None
     name = getattr(value, "__qualname__", "<none>")
     return None if "<" in name or value.__module__ == "__main__" else (value.__module__, *name.split("."))
@@ -105,16 +107,26 @@ def _members(holder: Any) -> dict[Any, Any]:
     if type(holder) is FunctionType:
         members |= dict(enumerate(holder.__closure__ or ()))
         members |= {name: one for name in ("__defaults__", "__kwdefaults__") if (one := getattr(holder, name))}
-    return members | ({_ENTRIES: _caches.entries_of(holder)} if _caches.is_cache(holder) else {})
+    return members
 
 
 def _assign(holder: Any, key: Any, value: Any) -> None:
-    if key == _ENTRIES:
-        _caches.fill(holder, value)
-    elif isinstance(holder, type):
+    if isinstance(holder, type):
         type.__setattr__(holder, key, value)  # No setter is to run again.
     else:
         setattr(holder, key, value)
+
+
+def _sharing_memory(values: Iterable[Any]) -> set[int]:
+    """The ids of the arrays of which one is a view of another. Their copies would be apart."""
+    by_base: dict[int, set[int]] = {}
+    for array in (one for one in values if type(one) is np.ndarray and one.flags.writeable):
+        by_base.setdefault(id(array if array.base is None else array.base), set()).add(id(array))
+    return {one for group in by_base.values() if len(group) > 1 for one in group}
+
+
+def _fits(sent: Any, own: np.ndarray) -> bool:
+    return type(sent) is np.ndarray and (sent.shape, sent.dtype) == (own.shape, own.dtype)
 
 
 def _state() -> Iterator[tuple[Place, Any, Any]]:
@@ -161,6 +173,8 @@ class ModuleState:
         self._values = {place: one for place, one in values.items()
                         if _is_setting(one) or (asked.get(place) and can_send(one))}
         self._unsent = {place for place in values if place in asked and place not in self._values}
+        sharing = _sharing_memory(values.values())
+        self._of_views = {place for place, one in values.items() if id(one) in sharing}
         self._of_code = {place for place, one in values.items() if _home_of(one)}
 
     def _differences(self) -> dict[Place, tuple[Any, Any]]:
@@ -182,8 +196,11 @@ class ModuleState:
             raise LacksState("the machines have asked for the state of your modules", lacking)
         if not any(place in self._values or not _is_unset(own) for place, (_, own) in differences.items()):
             return  # All that the modules lack are handles that they have not opened yet.
+        sharing = _sharing_memory(one for _, _, one in _state()) if self._of_views else set()
         for place, (holder, own) in differences.items():
-            if place in self._values:
+            if place in self._of_views and id(own) in sharing and _fits(self._values.get(place), own):
+                own[...] = self._values[place]
+            elif place in self._values:
                 _assign(holder, place[-1], self._values[place])
-            elif place[-1] != _ENTRIES and place[-1] not in left_out:
+            elif place[-1] not in left_out:
                 _assign(holder, place[-1], _in_place_of(own, place))

@@ -56,7 +56,8 @@ def _run(payload: Path) -> Any:
     except OSError as error:
         raise BadInput(f"the pool's machines cannot enter your working directory: {error}") from None
     unpickler = _freezing.Thawer(file, *for_thawer)
-    task, fingerprint = _freezing.thaw(unpickler), _freezing.thaw(unpickler)
+    # The second has the values of modules, which the job may never use.
+    task, fingerprint = _freezing.thaw(unpickler), _freezing.thaw(unpickler, Exception)
     del contents, file, unpickler
     value = task(fingerprint.check)
     if _identity.downloads and hasattr(value, "load"):  # Those end with this process.
