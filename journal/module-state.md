@@ -18,10 +18,11 @@ A pool's machines import the analyst's modules afresh. The digest refuses a job 
 ## The choice
 
 The client sends a digest of every variable, and the small, plain values themselves. A machine compares those of the modules that it has imported. If it lacks a value that differs, it answers with the places, and the client sends the call again with them.
+A value may depend on the host, so that only some machines lack it. At first the others then went on without them, or waited for ever. So a machine that asks also cancels the job, unless it has joined the pool since that was sent.
 All values travel in one pickle, so two names for one list stay that. The state includes the attributes of classes, and the defaults and closures of functions. An array and its views are filled in place, since their copies would be apart. The entries of a cache [are not sent](bugs/a-pool-computes-what-the-client-has-cached.md).
 
 A value that cannot be pickled or loaded, or has over 256 MB, is replaced by an object that refuses the job when it is used. So an open log beside a changed setting refuses nothing.
-If all that the modules lack are handles that are still `None`, they are left as they were imported, and open their own.
+At first a machine kept its own `None` in place of such a value, on the guess that it is a handle which is opened when needed. An independent review showed that it may as well be an optional mask. So a job that reaches such a handle indirectly is refused, as one that names it always was, unless it is in `leave_out_of_fingerprint`.
 
 ## What it costs
 

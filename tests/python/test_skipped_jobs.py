@@ -51,7 +51,7 @@ def test_each_job_gets_its_own_result_and_is_computed_once(row, last):
 
 
 @pytest.mark.parametrize("loop", [
-    "left = dict.fromkeys(left)\nwhile left:\n    model(min(left))\n    del left[min(left)]",
+    "left = dict.fromkeys(left)\nwhile left:\n    del left[member := min(left)]\n    model(member)",
     "count = len(left)\nwhile count > 0:\n    model(left[-count])\n    count -= 1"])
 def test_no_results_are_shifted_if_the_last_job_is_dropped(loop):
     fail_here(MODEL.replace("LAST", "3") + "left = range(1, 5 - first)\n" + loop, "--dir", "job")

@@ -7,6 +7,7 @@ import textwrap
 
 import pytest
 from harness import TIMEOUT_SECONDS
+from pools import start_pool
 from test_one_answer import pool  # noqa: F401
 
 # No digest can tell what `hidden` calls.
@@ -61,6 +62,11 @@ SENT = {
         importlib.reload(sea)
         show(hidden)
     """, "4"),
+    "a default beside one that cannot be sent": ("""
+        import threading
+        locks = []
+        def density(base=2, locks=locks): return base
+    """, "import threading\nsea.locks.append(threading.Lock())\nshow(hidden)", "2"),
     "a choice of function": ("def density(): return 1\ndef other(): return 2",
                              "sea.density = sea.other\nshow(hidden)\nsea.density = lambda: 3\nshow(hidden)", "2 3"),
     "an object and its class": ("""
@@ -75,7 +81,8 @@ SENT = {
     """, "sea.water.kind, sea.Water.base = sea.Kind.SALT, 1000\nshow(hidden)", "1025"),
     "a setting beside a log": ("BASE, log = 1, None\ndensity = lambda: BASE",
                                "sea.BASE, sea.log = 2, open('log', 'w')\nshow(hidden)", "2"),
-    "a handle that is opened when it is needed": (HANDLE, "sea.density()\nshow(hidden)", "1000"),
+    "a handle whose module is reloaded": (
+        HANDLE, "import importlib\nsea.density()\nimportlib.reload(sea)\nshow(hidden)", "1000"),
     "the type of a set": ("", "wanted = {1, 2}\nshow(lambda: type(wanted) is set and sum(list(wanted)))\n"
                               "names = set('abcdefghij')\nshow(lambda: type(names) is set)", "3 True"),
     "a cached set-up": ("""
@@ -152,7 +159,7 @@ SENT = {
 
 # The module, the script, what that prints on a pool, and a part of the refusal that follows.
 REFUSED = {
-    "a handle beside a setting": (HANDLE, "sea.density()\nsea.BASE = 1025\nshow(hidden)", "", "`sea.handle`"),
+    "a handle": (HANDLE, "sea.density()\nshow(hidden)", "", "`sea.handle`"),
     "a handle in a default, which a flag guards": ("""
         import flags, threading
         def density(handles=[]):
@@ -213,6 +220,16 @@ def test_or_else_it_refuses_the_job(tmp_path, pool, row):  # noqa: F811
     module, script, right, refusal = REFUSED[row]
     done = run(tmp_path, module, script, "--pool", pool)
     assert (done.returncode, done.stdout.split()) == (2, right.split()) and refusal in done.stderr, done.stderr
+
+
+def test_a_value_is_sent_although_only_some_machines_lack_it(jobs, monkeypatch):
+    start_pool(jobs, 2)
+    monkeypatch.setenv("SEA_SITE", "the client's")
+    dir = start_pool(jobs, 1).dir
+    module = "import os, types\nsite = types.SimpleNamespace(name=os.getenv('SEA_SITE'))\ndef density(): return 1"
+    script = "job = bw.Job(blocks=3)\njob.self_contained()\njob.load(hidden)\njob.each(int)\njob.run()"
+    done = run(jobs.folder, module, script, "--pool", dir)  # One machine alone could not save that input.
+    assert done.returncode == 0, done.stderr
 
 
 @pytest.mark.known_issue("a-pool-computes-what-the-client-has-cached")

@@ -53,9 +53,10 @@ def _unless_time(value: Any, frame: FrameType) -> Any:
 
 
 def _count_or_members(value: Any, frame: FrameType) -> Any:
-    if type(value) in (list, collections.deque, dict):
-        return list(value)
-    return value if type(value) in (int, set) else None
+    """What is left to do does not say which member has just been taken, so it counts as a countdown does."""
+    if type(value) in (list, collections.deque, dict, set):
+        return [value if type(value) is set else list(value), len(_launched)]
+    return value if type(value) is int else None
 
 
 def _countdown_or_members(value: Any, frame: FrameType) -> Any:
@@ -83,6 +84,8 @@ def _variables_of_for(loop: ast.For | ast.comprehension) -> dict[str, Rule]:
 
 def _variables_of_while(loop: ast.While) -> dict[str, Rule]:
     """Its condition may also name a deadline."""
+    if re.fullmatch(r"(time\.)?(time|monotonic)\(\) <=? \w+", ast.unparse(loop.test)):
+        return dict.fromkeys(_names_in(loop.test), lambda value, frame: None)
     counts_down = isinstance(loop.test, ast.Name) or re.fullmatch(r"\w+ (>|>=|!=) [01]", ast.unparse(loop.test))
     variables: dict[str, Rule] = dict.fromkeys(_names_in(loop.test),
                                                _countdown_or_members if counts_down else _count_or_members)
@@ -137,6 +140,9 @@ def _loop_variables(frame: FrameType) -> Iterator[tuple[str, Any]]:
 
 def _is_called_by_name(frame: FrameType, caller: FrameType) -> bool:
     """As opposed to by `map` or an executor, whose loop is not in the script."""
+    if frame.f_code.co_name == "__init__" or (
+            frame.f_back is caller and not {"map", "starmap"}.intersection(caller.f_code.co_names)):
+        return True
     names = _around(caller)[1]
     return frame.f_code.co_name in names or any(
         type(called := _variable(caller, name)) is FunctionType and called.__code__ is frame.f_code for name in names)

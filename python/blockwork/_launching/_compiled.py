@@ -37,8 +37,10 @@ def _is_librarys(name: str, value: Any) -> bool:
 
 def _lines(compiled: Any) -> collections.Counter[str]:
     """And each function as a whole. The pickles are left out, since they are messages and code in object mode."""
-    lines = [_NAMES.sub(r"\1", line) for line in compiled.library.get_llvm_str().splitlines() if "pickle" not in line]
-    return collections.Counter([*lines, *re.findall(r"^define .*?^}", "\n".join(lines), re.M | re.S)])
+    text = compiled.library.get_llvm_str()
+    lines = [_NAMES.sub(r"\1", line) for line in text.splitlines() if "pickle" not in line]
+    called = re.findall(r"^declare .*?@(?!_Z)([\w.]+)", text, re.M)  # as `sin` is
+    return collections.Counter([*lines, *called, *re.findall(r"^define .*?^}", "\n".join(lines), re.M | re.S)])
 
 
 def _compiled_again(dispatcher: Any, signature: Any, inherited: dict[str, Any]) -> Any:

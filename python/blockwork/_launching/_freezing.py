@@ -108,7 +108,8 @@ def _masked(cells: np.ndarray, mask: Any, fill_value: Any, is_hard: bool) -> Any
 def _named_in_queries(functions: Iterable[Any], texts: Iterable[str]) -> list[tuple[Any, dict[str, Any]]]:
     """The script's variables that pandas takes from each function's globals, as for `table.query("a > @limit")`."""
     names = set(re.findall(r"@(\w+)", " ".join(texts)))
-    return [(one, {name: one.__globals__[name] for name in names & one.__globals__.keys()}) for one in functions
+    return [(one, {name: one.__globals__[name] for name in names & one.__globals__.keys()
+                   if name not in one.__code__.co_varnames + one.__code__.co_cellvars}) for one in functions
             if names and inspect.isfunction(one) and {"eval", "query"} & names_in_code(one.__code__)]
 
 
@@ -194,7 +195,8 @@ class Freezer(cloudpickle.Pickler):
     def can_send(self, value: Any) -> bool:
         """It also tells `shared` of the generators in that value."""
         try:
-            Freezer(self._job, self.shared, _Counter()).dump(value)
+            (trial := Freezer(self._job, self.shared, _Counter())).dump(value)
+            HeldByXarray(trial.in_netcdf, trial.labelled)  # which refuses a file that has been replaced
         except Exception:  # A class may say with any exception that it cannot be pickled.
             return False
         return True

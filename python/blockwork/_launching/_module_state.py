@@ -48,19 +48,21 @@ class Unsent:
 
     def _refuse(self, *arguments: Any, **keywords: Any) -> NoReturn:
         raise BadInput(f"the job uses `{'.'.join(map(str, self._place))}`, which this process has changed, and which "
-                       "cannot be sent to a pool: make it inside your function, or run this job here, with pool=False")
+                       "cannot be sent to a pool. Reload that module, so that each machine makes its own, or run this "
+                       "job here, with pool=False")
 
     def __getattr__(self, name: str) -> NoReturn:
         raise AttributeError(name) if name.startswith("_") else self._refuse()
 
     __array__ = __bool__ = __call__ = __enter__ = __getitem__ = __iter__ = __len__ = __setitem__ = _refuse
+    __eq__ = __format__ = __hash__ = __str__ = _refuse
 
 
-def _in_place_of(own: Any, place: Place) -> Any:
-    unsent = Unsent(place)
+def _defaults_to_send(place: Place, value: Any, can_send: Callable[[Any], bool]) -> Any:
+    """One that cannot be sent must not take the others with it."""
     if place[-1] == "__defaults__":
-        return (unsent,) * len(own) if type(own) is tuple else ()
-    return dict.fromkeys(own if type(own) is dict else (), unsent) if place[-1] == "__kwdefaults__" else unsent
+        return tuple(one if can_send(one) else Unsent(place) for one in value)
+    return {name: one if can_send(one) else Unsent(place) for name, one in value.items()}
 
 
 def _is_setting(value: Any) -> bool:
@@ -79,10 +81,6 @@ def _is_setting(value: Any) -> bool:
 
 def is_cache(value: Any) -> bool:
     return type(value).__name__ == "_lru_cache_wrapper"
-
-
-def _is_unset(value: Any) -> bool:
-    return value is None or value is _ABSENT or (type(value) in (dict, list) and not value)
 
 
 def _home_of(value: Any) -> Place | None:
@@ -153,6 +151,10 @@ class _DigestOfState(Digest):
         except Exception as error:  # The job may never use it.
             return type(error).__name__
 
+    def _hash(self, value: Any) -> str:
+        """A notebook has streams of another kind."""
+        return "a stream" if value is sys.stdout or value is sys.stderr else super()._hash(value)
+
     def _parts(self, value: Any) -> Iterable[Any]:
         if home := _home_of(value):
             return home
@@ -172,6 +174,9 @@ class ModuleState:
         self._digests = {place: digest.of_any(one) for place, one in values.items()}
         self._values = {place: one for place, one in values.items()
                         if _is_setting(one) or (asked.get(place) and can_send(one))}
+        self._values |= {place: _defaults_to_send(place, values[place], can_send if asked[place] else _is_setting)
+                         for place in (asked.keys() & values.keys()) - self._values.keys()
+                         if place[-1] in ("__defaults__", "__kwdefaults__")}
         self._unsent = {place for place in values if place in asked and place not in self._values}
         sharing = _sharing_memory(values.values())
         self._of_views = {place for place, one in values.items() if id(one) in sharing}
@@ -194,8 +199,6 @@ class ModuleState:
         differences = self._differences()
         if lacking := differences.keys() - self._values.keys() - self._unsent:
             raise LacksState("the machines have asked for the state of your modules", lacking)
-        if not any(place in self._values or not _is_unset(own) for place, (_, own) in differences.items()):
-            return  # All that the modules lack are handles that they have not opened yet.
         sharing = _sharing_memory(one for _, _, one in _state()) if self._of_views else set()
         for place, (holder, own) in differences.items():
             if place in self._of_views and id(own) in sharing and _fits(self._values.get(place), own):
@@ -203,4 +206,4 @@ class ModuleState:
             elif place in self._values:
                 _assign(holder, place[-1], self._values[place])
             elif place[-1] not in left_out:
-                _assign(holder, place[-1], _in_place_of(own, place))
+                _assign(holder, place[-1], Unsent(place))

@@ -22,7 +22,8 @@ from typing import Any, NoReturn
 from .. import _engine
 from .._errors import BadInput, JobFailed
 from .._fingerprint import _code, _identity
-from . import _freezing, _node, _pool, _pool_jobs  # noqa: F401, since most jobs need the last
+from . import _asking, _freezing, _node, _pool, _pool_jobs  # noqa: F401, since most jobs need the last
+from ._module_state import LacksState
 
 
 @functools.cache
@@ -86,6 +87,9 @@ def _become_job(packet: bytes) -> int:
     try:
         status, frozen = 0, _freezing.frozen(_run(Path(payload)))
     except BaseException as error:
+        if isinstance(error, LacksState):
+            with contextlib.suppress(OSError, JobFailed):  # Its answer may still reach the client.
+                _asking.ask(error.args[1], Path(payload), Path(result).parent)
         status, frozen = 2 if isinstance(error, BadInput) else 1, _frozen_error(error)
         Path(err).with_suffix(".why").write_text(str(error).partition("\n")[0], errors="backslashreplace")
     (draft := Path(f"{result}.draft")).write_bytes(frozen)
