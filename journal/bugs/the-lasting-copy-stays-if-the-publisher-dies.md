@@ -4,7 +4,7 @@ Group: commits. Kind: broken promise. Rank: 5. State: fixed.
 
 **Found by.** Reading the code, and then on two machines.
 
-**How it showed.** The publisher was killed at its first request to delete the copy. The other machine exited with 0, and the copy stayed in the bucket.
+**How it showed.** The publisher was killed as it began to remove the copy. The other machine exited with 0, and the copy stayed in the bucket.
 
 **Cause.** Only the machine that gave the result removed it.
 

@@ -98,7 +98,7 @@ def test_the_copy_goes_although_the_publisher_dies_as_it_removes_that(jobs, s3, 
     fleets, dead = Fleets(jobs, drill, node_options="--lasting-copy s3://bucket/copies"), []
 
     def kill_the_publisher(number, request):
-        if request.method == "DELETE" and '"answer"' in (node := fleets.nodes[number]).stdout:
+        if '"answer"' in (node := fleets.nodes[number]).stdout:
             send_signal(node.processes(), signal.SIGKILL)
             dead.append(node)
             return refusal(503, "SlowDown")
