@@ -6,6 +6,7 @@ Group: output. Kind: broken promise. Rank: 5. State: open.
 
 **How it showed.** A staged piece was stored only after another job had replaced the output. No later job removed it. It takes up room, and every output is right.
 By reading, so does one that is stored in the same second as the output, and a range of a CSV that a dead writer's request completes on a server that revives an aborted upload.
+In one of 60 trials in which the publisher was killed, one object of the lasting copy stayed too, probably from an upload that was still on its way.
 
 **Cause.** The next job knows only the staging area that the present output names, and empties it only of pieces that are newer than that output.
 

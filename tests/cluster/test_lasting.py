@@ -7,6 +7,7 @@ import re
 import shutil
 import signal
 import stat
+import threading
 
 import pytest
 from fleets import Fleets
@@ -96,13 +97,15 @@ def test_a_job_that_was_done_but_not_published_is_finished_by_new_machines(jobs)
 
 def test_the_copy_goes_although_the_publisher_dies_as_it_removes_that(jobs, s3, drill, monkeypatch):
     fleets, dead = Fleets(jobs, drill, node_options="--lasting-copy s3://bucket/copies"), []
+    uploading, takes_no_more = threading.Lock(), threading.Event()  # so that no upload lands after the removal
 
     def kill_the_publisher(number, request):
         if '"answer"' in (node := fleets.nodes[number]).stdout:
             send_signal(node.processes(), signal.SIGKILL)
             dead.append(node)
             return refusal(503, "SlowDown")
-        return request.send()
+        with uploading:
+            return refusal(503, "SlowDown") if request.method == "PUT" and takes_no_more.is_set() else request.send()
 
     with contextlib.ExitStack() as proxies:
         for number in range(2):
@@ -111,6 +114,8 @@ def test_the_copy_goes_although_the_publisher_dies_as_it_removes_that(jobs, s3, 
         fleets.advance_until(lambda status: sum(machine["alive"] for machine in status["machines"]) == 2)
         fleets.commit()
         assert objects_in_bucket(s3)
+        with uploading:
+            takes_no_more.set()
         fleets.shim.allow(FOR_EVER)
         assert sorted(node.wait() for node in fleets.nodes) == [-signal.SIGKILL, 0]
     assert dead and objects_in_bucket(s3) == []
