@@ -8,7 +8,7 @@ Group: library. Kind: crash. Rank: 3. State: open.
 
 **Cause.** HDF5 shares a variable among all handles to one file, and one of strings goes on pointing to a handle that has been closed: see [HDF5's issue 5359](https://github.com/HDFGroup/hdf5/issues/5359). A script that uses only xarray dies in the same way, with netCDF4 1.7.6 and HDF5 2.2.0.
 
-**What was tried.** All of Blockwork's results from one file share one handle, but the script's own is another. Closing ours at once only exchanges the two roles. Writing all text as arrays of characters does end the crash. But Debian's netCDF4 1.6.2 then reads `["süd", "bc"]` as `["südb", "c"]`, and a quiet wrong answer is worse. Opening our handle on a memory map was not built, since a file that is cut short would then end the script with SIGBUS. The crash comes as a file is opened, once a closed handle has read its text. A file that h5netcdf wrote, whose text has no fill value in HDF5, did not crash in the same script. But the NetCDF library gave text one even with filling turned off.
+**What was tried.** All of Blockwork's results from one file share one handle, but the script's own is another. Closing ours at once only exchanges the two roles. Writing all text as arrays of characters does end the crash. But Debian's netCDF4 1.6.2 then reads `["süd", "bc"]` as `["südb", "c"]`, and a quiet wrong answer is worse. Opening our handle on a memory map was not built, since a file that is cut short would then end the script with SIGBUS. The crash comes as a file is opened, once a closed handle has read its text. A file that h5netcdf wrote, whose text has no fill value in HDF5, did not crash in the same script. But the NetCDF library gave text one even with filling turned off. Four scripts that made random calls each met the crash within 50 calls, since seasons and bins are text.
 
 **Test.** `test_encodings.py::test_a_file_with_text_can_be_opened_beside_its_lazy_result`, which is expected to fail.
 

@@ -296,3 +296,19 @@ def test_a_file_with_text_can_be_opened_beside_its_lazy_result():
     """
     assert subprocess.run(["prlimit", "--core=0", sys.executable, "-c", code], capture_output=True,
                           env=os.environ | {"MALLOC_PERTURB_": "165"}).returncode == 0
+
+
+@pytest.mark.parametrize("encoding, cell", [({"dtype": "i1", "_FillValue": -1}, -999), ({"dtype": "u1"}, 3)])
+def test_a_mark_that_the_chosen_type_cannot_hold_is_accepted_in_every_part(encoding, cell):
+    for day in 0, 0, 1:
+        part = xr.DataArray([[1., cell]], {"time": [day]}, ("time", "x"), "v", {"missing_value": -999.})
+        bw.compute(part, "record.nc", append_dim="time", encoding={"v": encoding}, processes=1)
+    np.testing.assert_array_equal(xr.load_dataset("record.nc").v, [[1, np.nan if cell < 0 else cell]] * 2)
+
+
+def test_dates_that_are_stored_as_reals_do_not_come_back_a_second_early():
+    hours = np.arange("2020-03-06T00", "2020-03-06T08", dtype="M8[h]").astype("M8[s]")
+    for part in hours[:4], hours[4:]:
+        record = bw.compute(xr.DataArray(np.ones(4), {"time": part}), "record.nc", append_dim="time", processes=1,
+                            encoding={"time": {"units": "days since 0001-01-01", "calendar": "standard"}})
+    assert abs(record.time.values - hours).max() < np.timedelta64(20, "us")

@@ -79,3 +79,17 @@ def test_but_they_may_be_those_of_another_store():
                     first.u - second.u.reset_coords(drop=True),
                     second.u.assign_coords(time=first.time).drop_encoding()):
         xr.testing.assert_equal(bw.compute(derived, processes=1), derived)
+
+
+@pytest.mark.parametrize("rows", [slice(0, 2), [0, 2]])
+def test_a_formula_on_a_box_does_not_get_the_rows_of_a_grid_that_has_moved(rows):
+    right_and_then_refused(lambda sea: (sea.u * 2).isel(lat=rows), lambda sea: sea, {},
+                           currents().assign_coords(lat=[80., 60, 40, 20]))
+
+
+@pytest.mark.parametrize("join", ["override", "outer", "inner", "left"])
+def test_but_stores_of_a_series_may_differ_in_some_of_their_labels(join):
+    currents().to_zarr("a.zarr")
+    currents("2021-03-01").assign_coords(lat=[60, 40.001, 20, 0]).to_zarr("b.zarr")
+    sea = xr.open_mfdataset(["a.zarr", "b.zarr"], engine="zarr", combine="nested", concat_dim="time", join=join)
+    xr.testing.assert_equal(bw.compute(sea.u * 2, processes=1), sea.u * 2)

@@ -92,7 +92,7 @@ class _Comparison:
         self._check_other_dates(array)
         for dim in dict.fromkeys(axis.dim for axis in axes):
             along = [axis for axis in axes if axis.dim == dim]
-            self._check_order(along)
+            self._check_order(along, all_axes)
             if not (names := self._names_for(array, along)):
                 self._check_by_others(along, all_axes)
                 continue
@@ -136,7 +136,7 @@ class _Comparison:
                 refuted.update(failed if failed and self._is_contradicted(other, other[dim], shared) else ())
         _refuse_first(axes, refuted - proved)
 
-    def _check_order(self, axes: list[_Axis]) -> None:
+    def _check_order(self, axes: list[_Axis], all_axes: list[_Axis]) -> None:
         """The files' labels in another order pass for the script's `sortby`, unless an array that only selects cells
         has them at other positions."""
         dim, proved, refuted = axes[0].dim, set[_Axis](), set[_Axis]()
@@ -146,7 +146,8 @@ class _Comparison:
         for (other, shared, theirs), doubted in zip(others, rearranged) if any(rearranged) else ():
             if self._only_selects(other) and (view := self._files.selections_in(other)[0]):
                 at_odds = set(_paths_at_odds(view, other[dim], dim, theirs))
-                refuted.update(axis for axis in doubted if axis.path in at_odds)
+                refuted.update(axis for axis in doubted if axis.path in at_odds
+                               and not any(_overrides(one, axis, other[dim]) for one in all_axes))
                 agreeing = _paths_in(view) - at_odds if other[dim].size > 1 else set()
                 proved.update(axis for axis in shared if axis.path in agreeing)
         _refuse_first(axes, refuted - proved)

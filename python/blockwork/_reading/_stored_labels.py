@@ -111,11 +111,11 @@ def _places_of(values: np.ndarray) -> dict[Any, int]:
 
 
 def _rearranged(ours: Any, of_axes: Mapping[_Axis, np.ndarray]) -> Iterator[_Axis]:
-    """Those whose labels a coordinate remembers in another order, or of which it has picked some that are no dates."""
+    """Those whose labels a coordinate remembers in another order, or only in part if they are no dates."""
     places = _places_of(_all_remembered(ours))
     for axis, labels in of_axes.items():
         at = [places[key] for key in _keys(labels) if key in places]
-        if at != sorted(at) or (len(places) == len(at) < len(labels) and not _holds_dates(ours)):
+        if at != sorted(at) or (0 < len(at) < len(labels) and not _holds_dates(ours)):
             yield axis
 
 

@@ -87,7 +87,10 @@ class NumberEncoding(Encoding):
             if not any(is_same(form, storage.get(key, np.nan)) for form in forms):
                 raise variable.other_encoding(key)
         marks, own_marks = marks_of(storage, record.dtype), marks_of(own, record.dtype)
-        has_other_marks = own_marks.size < self._own_marks.size or not np.isin(own_marks, marks).all()
+        # A mark that a chosen type cannot hold becomes the record's own, as it did in the first part.
+        may_lose_marks = variable.is_type_fixed or "dtype" in variable.given
+        has_other_marks = (own_marks.size < self._own_marks.size and not may_lose_marks) or (
+            not np.isin(own_marks, marks).all())
         for key in (SCALING if self._own.keys() & set(SCALING) else ()) + (MARKS if has_other_marks else ()):
             if not is_same(self._own.get(key), storage.get(key)):
                 raise variable.conflict(f"has the {key} {storage.get(key)}, and the new one {self._own.get(key)}")

@@ -136,6 +136,8 @@ class TimeEncoding(Encoding):
         if dtype != object and record is not None and self._unit_ns < tick_ns(dtype):
             dtype = next(finer for unit in ("ms", "us", "ns")
                          if tick_ns(finer := np.dtype(f"{dtype.kind}8[{unit}]")) == self._unit_ns)
+        if dtype.kind == "M" and self.dtype.kind == "f":  # xarray may cut 59.999997 s off at 59
+            dtype = np.promote_types(dtype, "M8[us]")
         self.decoding["mask_and_scale"] = True
         if dtype.kind == "m":
             self.attrs["dtype"], self.decoding["decode_timedelta"] = dtype.name, True
