@@ -4,7 +4,7 @@ Group: input. Kind: unnoticed change. Rank: 3. State: open.
 
 **Found by.** Mending [the same fault where the Dataset is kept](a-replaced-store-passes-once-time-is-reduced-away.md). It breaks promise 89.
 
-**How it showed.** The store of `xr.open_zarr(path).sst.groupby("time.day").mean()` is replaced between that line and the call, by one of the same shape. The call gives the new cells under the old days, just as xarray does. So it does under latitudes that were put in another order, if the script has kept only a formula. Maps of coordinates that it has loaded are not compared either, since scripts often take those from a file of the grid.
+**How it showed.** The store of `xr.open_zarr(path).sst.groupby("time.day").mean()` is replaced between that line and the call, by one of the same shape. The call gives the new cells under the old days, just as xarray does. So it does under latitudes that were put in another order, if the script has kept only a formula. Maps of coordinates that it has loaded are not compared either, since scripts often take those from a file of the grid. Nor are dates that are no dimension, once `.load()` or `swap_dims` has made them look like the script's own.
 
 **Cause.** Nothing in the process has the old dates any more, and xarray keeps no time of the opening.
 

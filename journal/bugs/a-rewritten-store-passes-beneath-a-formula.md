@@ -12,4 +12,4 @@ Group: input. Kind: wrong answer. Rank: 2. State: fixed.
 
 **Test.** `test_rewritten_stores.py`, in which 14 such cases failed before.
 
-**Cost.** Every call on a new or remote store searches the script's objects once, and decodes the coordinates once more for each array that it finds on that store.
+**Cost.** Every call on a new or remote store searches the script's objects once, and decodes each coordinate once more for each variable. Our first fix did that for every slice that the script had kept, and so took 16 s in place of 1.2 s with 50 of them and 350,000 dates. The [refusal of rounded dates](a-new-store-with-dates-of-the-scripts-own-is-refused.md) now also meets the mean of a formula of several variables.

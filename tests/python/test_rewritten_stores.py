@@ -1,6 +1,7 @@
 """A Dataset that the script has kept shows that its store was rewritten, whatever formula the call is given."""
 
 import os
+from unittest import mock
 
 import numpy as np
 import pandas as pd
@@ -9,6 +10,7 @@ import xarray as xr
 from changing_input import in_a_folder_of_its_own  # noqa: F401
 
 import blockwork as bw
+from blockwork._reading import _stored_labels
 
 
 def currents(first="2021-01-29"):
@@ -73,11 +75,12 @@ def test_dates_that_are_no_dimension_are_compared_once_they_are_loaded(derive, n
 def test_but_they_may_be_those_of_another_store():
     for day in 4, 9:
         run_of(f"2021-01-0{day}").to_zarr(f"{day}.zarr")
-    first, second = (xr.open_zarr(f"{day}.zarr") for day in (4, 9))
-    first.time.load(), first.valid_time.load(), second.valid_time.load()
+    first, second = (xr.open_dataset(f"{day}.zarr") for day in (4, 9))
+    first.time.values, first.valid_time.values, second.valid_time.values
+    first, second = (one.assign(u=one.u.variable.chunk()) for one in (first, second))
     for derived in (xr.concat([first, second], "step", coords="minimal", compat="override").u,
                     first.u - second.u.reset_coords(drop=True),
-                    second.u.assign_coords(time=first.time).drop_encoding()):
+                    second.u.assign_coords(time=first.time)):
         xr.testing.assert_equal(bw.compute(derived, processes=1), derived)
 
 
@@ -93,3 +96,26 @@ def test_but_stores_of_a_series_may_differ_in_some_of_their_labels(join):
     currents("2021-03-01").assign_coords(lat=[60, 40.001, 20, 0]).to_zarr("b.zarr")
     sea = xr.open_mfdataset(["a.zarr", "b.zarr"], engine="zarr", combine="nested", concat_dim="time", join=join)
     xr.testing.assert_equal(bw.compute(sea.u * 2, processes=1), sea.u * 2)
+
+
+@pytest.mark.parametrize("change", [lambda run: run.rename(time="issued", valid_time="time"),
+                                    lambda run: run.rename(time="issued", valid_time="time").swap_dims(step="time"),
+                                    lambda run: run.assign_coords(valid_time=run.valid_time.dt.floor("D"))])
+@pytest.mark.parametrize("steps", [[2], [0, 1, 2]])
+def test_a_script_may_rename_or_round_dates_that_are_no_dimension(change, steps):
+    run_of("2021-01-04 12:00").isel(step=steps).to_zarr("run.zarr")
+    run = change(xr.open_dataset("run.zarr"))
+    run.time.values
+    xr.testing.assert_equal(bw.compute(run.u, processes=1), run.u)
+
+
+def test_kept_slices_do_not_each_have_the_dates_decoded(monkeypatch):
+    currents().sortby("time").to_zarr("sea.zarr")
+    sea, counts = xr.open_zarr("sea.zarr"), []
+    monkeypatch.setattr(_stored_labels, "_decoded_like", decode := mock.Mock(wraps=_stored_labels._decoded_like))
+    for count in 0, 50:
+        kept = [sea.u[:2] for _ in range(count)]
+        decode.reset_mock()
+        assert bw.reduce(sea.u, "max", processes=1) == sea.u.max() and len(kept) == count
+        counts.append(decode.call_count)
+    assert counts[1] <= counts[0]

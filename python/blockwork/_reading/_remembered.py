@@ -26,7 +26,7 @@ from ._retries import repeated
 from ._stamps import Coordinate
 from ._stored_labels import (_Axis, _all_remembered, _as_opened, _decodings, _has_other_epoch, _has_same_labels,
                              _held_in_order, _holds_dates, _is_equal, _is_foreign, _keys, _leaves, _length_of,
-                             _loaded_dates, _overrides, _paths_at_odds, _paths_in, _rearranged, _unsliced)
+                             _overrides, _paths_at_odds, _paths_in, _rearranged, _unsliced)
 from ._xarray import Files, is_unchanged_result, name_of, path_of
 
 _KEEP_IT = "keep the Dataset as it was opened in a variable of its own"
@@ -64,9 +64,9 @@ def _arrays_in(source: Any) -> Iterator[Any]:
         yield source
 
 
-def _replaced(path: str, name: str, remedy: str = _KEEP_IT) -> BadInput:
+def _replaced(path: str, name: str) -> BadInput:
     return BadInput(f"{path} was replaced after xarray had opened it, as its coordinate {name!r} shows: "
-                    f"{OPEN_AGAIN}. (If it is the script that has changed that coordinate, {remedy}.)")
+                    f"{OPEN_AGAIN}. (If it is the script that has changed that coordinate, {_KEEP_IT}.)")
 
 
 def _refuse_first(axes: list[_Axis], refuted: set[_Axis]) -> None:
@@ -80,6 +80,7 @@ class _Comparison:
         self._axes: dict[int, list[_Axis]] = {}  # by the ids of xarray's arrays in files
         self._stored: dict[tuple[str, str], Coordinate | None] = {}  # by the file or store, and the dimension
         self._young: dict[int, str] = {}  # the paths of those that may have changed since the opening
+        self._orders: dict[tuple, tuple] = {}  # each holds its labels, so that their address stays taken
         self._is_old = functools.cache(_age.is_old)
         self._open_store = functools.cache(lambda path: _engine.Dataset([path]).files()[0])
         self.seen: list[_vouched.Seen] = []
@@ -104,27 +105,37 @@ class _Comparison:
                            f"{outcomes[0][0].path} was replaced after xarray had opened it: {_KEEP_IT}")
 
     def _check_other_dates(self, array: Any) -> None:
-        """Such as the `valid_time` of a forecast's steps, which xarray remembers once it has loaded them."""
+        """Such as the `valid_time` of a forecast's steps, which xarray caches once the script has looked at them."""
         young = set(map(id, _leaves(array.variable._data))) & self._young.keys()
-        proved, refuted = set[tuple[str, str]](), set[tuple[str, str]]()
-        for other in (one for kept in (self._kept if young else ()) if _loaded_dates(kept) for one in _arrays_in(kept)):
-            leaves = _leaves(other.variable._data)
-            for name, ours in _loaded_dates(other).items() if young.issuperset(map(id, leaves)) else ():
-                axes = self._holders_of(ours, leaves)
-                own = set(_keys(ours.values)) if axes else set()
-                stored = [{key for one in theirs.values() for key in _keys(one)} for theirs in _decodings(ours, axes)]
-                if own in stored or not any(map(own.issubset, stored)):  # A part may be in the next forecast too.
-                    (proved if own in stored else refuted).update((axis.path, name) for axis in axes)
-        for path, name in sorted(refuted - proved):
-            raise _replaced(path, name, "call .drop_encoding() as you do so")
+        for ours, carriers in self._cached_dates if young else ():
+            leaves = [leaf for one in carriers for leaf in _leaves(one.variable._data)]
+            at_odds = [one for one in leaves if id(one) in young and self._are_stored_as(ours, one, ours.name) is False]
+            # The script may have renamed them, or taken them from another file.
+            names = {ours.name}.union(*(str(one.encoding.get("coordinates", "")).split() for one in carriers))
+            if at_odds and not any(self._are_stored_as(ours, leaf, name) for leaf in leaves for name in names):
+                raise _replaced(self._young[id(at_odds[0])], ours.name)
 
-    def _holders_of(self, ours: Any, leaves: list[Any]) -> list[_Axis]:
-        """What their files have under the name of that coordinate, unless it is a dimension or from another file."""
-        paths = [self._young[id(leaf)] for leaf in leaves]
-        if _is_foreign(ours, paths) or any(ours.name in self._files.dims_of(leaf) for leaf in leaves):
-            return []
-        return [_Axis(leaf, path, (), ours.name, stored._replace(cells=np.ravel(stored.cells)))
-                for leaf, path in zip(leaves, paths) if (stored := self._stored_beside(leaf, path, ours.name))]
+    def _are_stored_as(self, ours: Any, leaf: Any, name: str) -> bool | None:
+        """None unless these dates may have been read from all of the variable of that name."""
+        if not (path := name_of(leaf)) or _is_foreign(ours, [path]):
+            return None
+        if not (stored := self._stored_beside(leaf, path, name)) or stored.cells.size != ours.size:
+            return None
+        if self._is_vouched_for(leaf, name, _vouched.version_of_labels(stored, ours.size), path):
+            return True
+        axis = _Axis(leaf, path, (), name, stored._replace(cells=np.ravel(stored.cells)))
+        return any(_has_same_labels(ours.values, {axis: theirs[path]}) for theirs in _decodings(ours, [axis]) if theirs)
+
+    @functools.cached_property
+    def _cached_dates(self) -> list[tuple[Any, list[Any]]]:
+        """The coordinates of dates that are still in the cache of their opening, with the arrays that have each."""
+        found: dict[tuple, tuple[Any, list[Any]]] = {}
+        for kept in self._kept:
+            for name, one in kept.coords.variables.items():
+                if type(one._data).__name__ == "MemoryCachedArray" and one._in_memory and _holds_dates(kept[name]):
+                    carriers = found.setdefault((name, *_keys(one.values)), (kept[name], []))[1]
+                    carriers += [array for array in _arrays_in(kept) if name in array.coords]
+        return list(found.values())
 
     def _check_by_others(self, axes: list[_Axis], all_axes: list[_Axis]) -> None:
         """For a coordinate that the array has lost, but by which it may have selected or grouped its cells."""
@@ -140,10 +151,12 @@ class _Comparison:
         """The files' labels in another order pass for the script's `sortby`, unless an array that only selects cells
         has them at other positions."""
         dim, proved, refuted = axes[0].dim, set[_Axis](), set[_Axis]()
-        others = [(other, shared, next(_decodings(other[dim], shared))) for other, shared in self._others_on(axes)
+        others = [(other, shared, *self._order_of(other[dim], shared)) for other, shared in self._others_on(axes)
                   if dim in self._names_for(other, shared)]
-        rearranged = [list(_rearranged(other[dim], _as_opened(shared, theirs))) for other, shared, theirs in others]
-        for (other, shared, theirs), doubted in zip(others, rearranged) if any(rearranged) else ():
+        in_doubt = {axis for *_, doubted in others for axis in doubted}
+        for other, shared, theirs, doubted in others:
+            if in_doubt <= proved:
+                return
             if self._only_selects(other) and (view := self._files.selections_in(other)[0]):
                 at_odds = set(_paths_at_odds(view, other[dim], dim, theirs))
                 refuted.update(axis for axis in doubted if axis.path in at_odds
@@ -151,6 +164,16 @@ class _Comparison:
                 agreeing = _paths_in(view) - at_odds if other[dim].size > 1 else set()
                 proved.update(axis for axis in shared if axis.path in agreeing)
         _refuse_first(axes, refuted - proved)
+
+    def _order_of(self, ours: Any, axes: list[_Axis]) -> tuple[dict[str, np.ndarray], list[_Axis]]:
+        """The files' labels, and `_rearranged` of them. All slices of one coordinate share the answer."""
+        labels = np.asarray(_all_remembered(ours))
+        key = labels.ctypes.data, labels.shape, labels.dtype, *((axis.path, axis.dim, axis.length) for axis in axes)
+        if key not in self._orders:
+            theirs = next(_decodings(ours, axes)) if labels.size > 1 or not _holds_dates(ours) else {}
+            self._orders[key] = theirs, {axis.path for axis in _rearranged(ours, _as_opened(axes, theirs))}, labels
+        theirs, paths, _ = self._orders[key]
+        return theirs, [axis for axis in axes if axis.path in paths]
 
     def _is_contradicted(self, array: Any, ours: Any, axes: list[_Axis]) -> bool:
         """Of an array that is not proved: whether labels that came from its files, and not from the script, differ."""

@@ -40,13 +40,6 @@ def _holds_dates(coordinate: Any) -> bool:
         coordinate.dtype.kind == "M" or (coordinate.dtype.kind == "O" and hasattr(coordinate, "dt"))))
 
 
-def _loaded_dates(source: Any) -> dict[str, Any]:
-    """Its coordinates of dates that were read from a file or store, without those known to be a dimension's there."""
-    return {name: ours for name, one in source.coords.variables.items()
-            if one.ndim <= 1 and one._in_memory and one.encoding.keys() & {"source", "preferred_chunks"}
-            and name not in one.encoding.get("preferred_chunks", ()) and _holds_dates(ours := source[name])}
-
-
 def _decoded_like(ours: Any, stored: Coordinate, time_unit: str) -> np.ndarray:
     import xarray
 
@@ -112,8 +105,11 @@ def _places_of(values: np.ndarray) -> dict[Any, int]:
 
 def _rearranged(ours: Any, of_axes: Mapping[_Axis, np.ndarray]) -> Iterator[_Axis]:
     """Those whose labels a coordinate remembers in another order, or only in part if they are no dates."""
-    places = _places_of(_all_remembered(ours))
-    for axis, labels in of_axes.items():
+    remembered = _all_remembered(ours)
+    others = {axis: labels for axis, labels in of_axes.items()
+              if labels.dtype.kind == "O" or not np.array_equal(labels, remembered)}
+    places = _places_of(remembered) if others else {}
+    for axis, labels in others.items():
         at = [places[key] for key in _keys(labels) if key in places]
         if at != sorted(at) or (0 < len(at) < len(labels) and not _holds_dates(ours)):
             yield axis

@@ -18,7 +18,7 @@ from ._stamps import Coordinate
 
 class Seen(NamedTuple):
     leaf: Any  # an array that xarray has opened
-    name: str  # one of its dimensions, or the path of what holds their coordinates
+    name: str  # of one of its coordinates, or the path of what holds those
     version: Any
 
 
