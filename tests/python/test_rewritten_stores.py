@@ -1,5 +1,7 @@
 """A Dataset that the script has kept shows that its store was rewritten, whatever formula the call is given."""
 
+import contextlib
+import gc
 import os
 from unittest import mock
 
@@ -7,6 +9,7 @@ import numpy as np
 import pandas as pd
 import pytest
 import xarray as xr
+import zarr
 from changing_input import in_a_folder_of_its_own  # noqa: F401
 
 import blockwork as bw
@@ -119,3 +122,22 @@ def test_kept_slices_do_not_each_have_the_dates_decoded(monkeypatch):
         assert bw.reduce(sea.u, "max", processes=1) == sea.u.max() and len(kept) == count
         counts.append(decode.call_count)
     assert counts[1] <= counts[0]
+
+
+def test_a_result_whose_dates_are_overwritten_in_place_is_refused():
+    result = bw.compute(currents().u.chunk(), "sea.zarr", processes=1)
+    zarr.open_array("sea.zarr/time", mode="r+")[:] += 1
+    with pytest.raises(bw.BadInput, match="replaced"):
+        bw.compute(result[2], processes=1)
+
+
+@pytest.mark.known_issue("a-replaced-store-passes-if-nothing-remembers-its-dates")
+@pytest.mark.parametrize("prepare", [lambda sea: sea.assign(u=sea.u * 100), lambda sea: sea.sortby("lat"),
+                                     lambda sea: sea.rename(lat="y")])
+def test_the_order_is_compared_although_the_dataset_is_not_as_it_was_opened(prepare):
+    currents().to_zarr("sea.zarr")
+    sea = prepare(xr.open_zarr("sea.zarr"))
+    gc.collect()
+    currents().sortby("lat").to_zarr("sea.zarr", mode="w")
+    with contextlib.suppress(bw.BadInput):
+        xr.testing.assert_equal(bw.compute(sea.u + 0, processes=1), prepare(currents()).u)

@@ -220,10 +220,12 @@ class _Comparison:
             axes = self._axes.setdefault(id(leaf), [])
             is_zarr = type(leaf).__name__ == "ZarrArrayWrapper"
             path = name_of(leaf)
-            if not path or is_unchanged_result(leaf) or (
-                    not is_zarr and (self._is_as_opened(leaf, path) or self._files.has_etag_as_opened(leaf))):
+            is_result = path and is_unchanged_result(leaf)
+            if not path or (not is_zarr and (
+                    is_result or self._is_as_opened(leaf, path) or self._files.has_etag_as_opened(leaf))):
                 return axes
-            if not self._is_old(path):
+            as_written = getattr(leaf._array.store, "versions_of_labels", {}) if is_result else {}
+            if not is_result and not self._is_old(path):
                 self._young[id(leaf)] = path
             dims = self._files.dims_of(leaf)
             for dim in dims:
@@ -232,7 +234,8 @@ class _Comparison:
                 if not (stored := self._stored_beside(leaf, path, dim)):
                     continue
                 axis = _Axis(leaf, path, dims, dim, stored)
-                if not self._is_vouched_for(leaf, dim, _vouched.version_of_labels(stored, axis.length), path) and not (
+                version = _vouched.version_of_labels(stored, axis.length)
+                if not self._is_vouched_for(leaf, dim, version, path) and version != as_written.get(dim) and not (
                         self._files.is_inspected(leaf) and _handle_remembers(leaf, dim, stored)):
                     axes.append(axis)
         return self._axes[id(leaf)]

@@ -8,18 +8,29 @@ import asyncio
 import json
 import os
 import re
+from collections.abc import Iterable
 from typing import Any
 
+import zarr
 from zarr.abc.store import Store
 from zarr.storage import LocalStore
 
 from .. import _engine
+from .._reading._stamps import coordinates_beside
+from .._reading._vouched import version_of_labels
 from ._output_version import replaced, version_of
 
 
 def open_store(path: str) -> Store:
     """The store that a job has just written."""
     return BucketStore(path) if "://" in path else FolderStore(path, read_only=True)
+
+
+def note_labels(store: Any, dims: Iterable[str]) -> None:
+    """Its root does not change if another program overwrites a coordinate's chunks, so `_remembered` compares these."""
+    root = zarr.open_group(store, mode="r", zarr_format=3)
+    store.versions_of_labels = {dim: version_of_labels(one, one.cells.size)
+                                for dim, one in coordinates_beside(root, filter(root.__contains__, dims)).items()}
 
 
 def _checked(store: Any, key: str, contents: Any) -> Any:

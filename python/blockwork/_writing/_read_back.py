@@ -109,9 +109,10 @@ def open_dataset(path: str, **options: Any) -> "xarray.Dataset":
 
     is_store = (path := path.rstrip("/")).endswith(".zarr")
     if is_store:
-        from ._output_stores import open_store  # Zarr is imported only when it is needed
+        from ._output_stores import note_labels, open_store  # Zarr is imported only when it is needed
 
-        dataset = xarray.open_dataset(open_store(path), engine="zarr", **options)
+        dataset = xarray.open_dataset(store := open_store(path), engine="zarr", **options)
+        note_labels(store, map(str, dataset.dims))
     elif "://" not in path:
         dataset = _open_file(path, **options)
     else:
