@@ -8,7 +8,7 @@ Group: input. Kind: wrong answer. Rank: 2. State: fixed.
 
 **Cause.** The comparison of coordinates looks for evidence among the Datasets and open handles of its own process. It ran only on the machines, which have neither.
 
-**Fix.** The client makes that comparison for every object of xarray that it sends. With them it sends the versions that it saw: a hash of each new coordinate, and the size and times of each old one. A machine accepts just those, and refuses any other, so a store that moves on while the job waits is refused too. Sending the kept Datasets would have sent their tasks and cells too, and still no handles.
+**Fix.** The client makes that comparison for every object of xarray that it sends. With them it sends the versions that it saw: a hash of each new coordinate, and the sizes and times of the files of each old one. (Our first fix took only those of its folder, and an independent check moved a store on in place.) A machine accepts just those, and refuses any other, so a store that moves on while the job waits is refused too. Sending the kept Datasets would have sent their tasks and cells too, and still no handles.
 
 **Test.** `test_moved_on_a_pool.py`
 

@@ -7,16 +7,17 @@ import numpy as np
 import pandas as pd
 import pytest
 import xarray as xr
+import zarr
 from test_pool_calls import machines, pool  # noqa: F401
 
 import blockwork as bw
 from blockwork._reading import _age
 
 
-def publish(first, path="sst.zarr", **how):
+def publish(first, path="sst.zarr"):
     days = pd.date_range(first, periods=56)
     sea = xr.Dataset({"sst": (("time", "x"), np.outer(days.month, np.ones(4)))}, {"time": days, "x": np.arange(4.)})
-    sea.to_netcdf(path) if path.endswith(".nc") else sea.to_zarr(path, **how or {"mode": "w"})
+    sea.to_netcdf(path) if path.endswith(".nc") else sea.to_zarr(path, mode="w")
 
 
 def january(sea):
@@ -37,14 +38,19 @@ def while_the_call_waits(monkeypatch, change):
     monkeypatch.setattr(bw._engine, "run_on_pool", lambda *arguments: change() or run(*arguments))
 
 
+def move_in_place():
+    zarr.open_array("sst.zarr/time", mode="r+")[:] += 28
+
+
+@pytest.mark.parametrize("move", [lambda: publish("2021-02-01"), move_in_place])
 @pytest.mark.parametrize("is_old", [False, True])
-def test_so_is_one_refused_that_moves_on_while_the_call_waits(monkeypatch, is_old):
+def test_so_is_one_refused_that_moves_on_while_the_call_waits(monkeypatch, is_old, move):
     publish("2021-01-04")
     sea = xr.open_zarr("sst.zarr")
     if is_old:
         monkeypatch.setattr(_age, "_start_of_process", time.time)
     assert bw.compute(january(sea)).values.tolist() == [1] * 4
-    while_the_call_waits(monkeypatch, lambda: publish("2021-02-01"))
+    while_the_call_waits(monkeypatch, move)
     with pytest.raises(bw.BadInput, match="after the call had been sent"):
         bw.compute(january(sea))
 

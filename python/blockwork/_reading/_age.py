@@ -3,6 +3,7 @@
 import functools
 import os
 import time
+from collections.abc import Iterator
 from typing import Any
 
 from .._fingerprint import _identity
@@ -31,6 +32,10 @@ def _is_old_name(path: str) -> bool:
     return _is_old_name(folder)
 
 
+def beneath(path: str) -> Iterator[str]:
+    return (os.path.join(folder, name) for folder, _, files in os.walk(path) for name in ("", *files))
+
+
 def is_old(path: str, with_contents: bool = False) -> bool:
     """A URL never is. A file that has been deleted is, since it can be read only through an earlier opening.
 
@@ -40,9 +45,8 @@ def is_old(path: str, with_contents: bool = False) -> bool:
         return False
     if not os.path.exists(path):
         return True
-    beneath = (os.path.join(folder, name) for folder, _, files in os.walk(path) for name in ("", *files))
     try:
         return _is_old_name(os.path.abspath(path)) and all(
-            os.stat(one).st_ctime < _start_of_process() for one in [path, *(beneath if with_contents else ())])
+            os.stat(one).st_ctime < _start_of_process() for one in [path, *(beneath(path) if with_contents else ())])
     except FileNotFoundError:  # it is being written
         return False

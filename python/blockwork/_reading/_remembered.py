@@ -81,7 +81,7 @@ class _Comparison:
         self._stored: dict[tuple[str, str], Coordinate | None] = {}  # by the file or store, and the dimension
         self._young: dict[int, str] = {}  # the paths of those that may have changed since the opening
         self._orders: dict[tuple, tuple] = {}  # each holds its labels, so that their address stays taken
-        self._is_old = functools.cache(_age.is_old)
+        self._is_old, self._version_of = functools.cache(_age.is_old), functools.cache(_vouched.version_of_path)
         self._open_store = functools.cache(lambda path: _engine.Dataset([path]).files()[0])
         self.seen: list[_vouched.Seen] = []
 
@@ -250,10 +250,11 @@ class _Comparison:
 
     def _is_as_opened(self, leaf: Any, path: str, beside: str | None = None) -> bool:
         """By the age of a file, or of a Zarr coordinate and the array that it lies `beside`."""
+        seen = _vouched.Seen(leaf, path, self._version_of(path))
         if self._is_old(beside or path) and (not beside or self._is_old(path, True)):
-            self.seen.append(_vouched.Seen(leaf, path, _vouched.version_of_path(path)))
+            self.seen.append(seen)
             return True
-        return _vouched.is_vouched_for(_vouched.Seen(leaf, path, _vouched.version_of_path(path)), beside or path)
+        return _vouched.is_vouched_for(seen, beside or path)
 
     def _is_vouched_for(self, leaf: Any, dim: str, version: Any, path: str) -> bool:
         self.seen.append(_vouched.Seen(leaf, dim, version))

@@ -5,14 +5,13 @@ comparison, and each machine only makes sure that it sees the same versions.
 """
 
 import hashlib
-import os
 from collections.abc import Iterable
 from typing import Any, NamedTuple
 
 import numpy as np
 
 from .._errors import BadInput
-from ._age import version
+from ._age import beneath, version
 from ._stamps import Coordinate
 
 
@@ -38,7 +37,11 @@ def is_vouched_for(seen: Seen, path: str) -> bool:
 
 
 def version_of_path(path: str) -> Any:
-    return version(path) if os.path.exists(path) else None
+    """None for a URL, and for what has been deleted."""
+    try:
+        return hashlib.sha256(repr([version(one) for one in [path, *sorted(beneath(path))]]).encode()).digest()
+    except OSError:
+        return None
 
 
 def version_of_labels(stored: Coordinate, length: int) -> tuple[Any, ...]:
