@@ -12,4 +12,4 @@ Group: input. Kind: wrong answer. Rank: 2. State: fixed.
 
 **Test.** `test_moved_on_a_pool.py`
 
-**Cost.** The client reads the headers and coordinates of an array that has a new or remote file, which the machines then read again.
+**Cost.** The client reads the headers and coordinates of an array that has a new or remote file, which the machines then read again. A waiting call is refused if a day is appended to a store that is older than its client, just as a running one is. To allow that, the client would have to read the coordinates of every old store.
