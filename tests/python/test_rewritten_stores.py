@@ -13,7 +13,7 @@ import zarr
 from changing_input import in_a_folder_of_its_own  # noqa: F401
 
 import blockwork as bw
-from blockwork._reading import _stored_labels
+from blockwork._reading import _age, _stored_labels
 
 
 def currents(first="2021-01-29"):
@@ -141,3 +141,12 @@ def test_the_order_is_compared_although_the_dataset_is_not_as_it_was_opened(prep
     currents().sortby("lat").to_zarr("sea.zarr", mode="w")
     with contextlib.suppress(bw.BadInput):
         xr.testing.assert_equal(bw.compute(sea.u + 0, processes=1), prepare(currents()).u)
+
+
+def test_cached_dates_are_compared_if_only_they_are_newer_than_the_script(monkeypatch):
+    run_of("2021-01-04").to_zarr("run.zarr")
+    (run := xr.open_dataset("run.zarr")).valid_time.values
+    monkeypatch.setattr(_age, "is_old", lambda path, with_contents=False: not path.endswith("valid_time"))
+    zarr.open_array("run.zarr/valid_time", mode="r+")[:] += 1
+    with pytest.raises(bw.BadInput, match="was replaced.*valid_time"):
+        bw.compute(run.u, processes=1)

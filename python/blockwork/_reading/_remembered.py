@@ -225,7 +225,9 @@ class _Comparison:
                     is_result or self._is_as_opened(leaf, path) or self._files.has_etag_as_opened(leaf))):
                 return axes
             as_written = getattr(leaf._array.store, "versions_of_labels", {}) if is_result else {}
-            if not is_result and not self._is_old(path):
+            listed = str(leaf._array.attrs.get("coordinates", "")).split() if is_zarr else ()
+            if not is_result and not (self._is_old(path) and all(
+                    self._is_old(f"{os.path.dirname(path)}/{name}", True) for name in listed)):
                 self._young[id(leaf)] = path
             dims = self._files.dims_of(leaf)
             for dim in dims:
