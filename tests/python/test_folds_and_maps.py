@@ -1,5 +1,6 @@
 """Halos, ghosts and regions follow the north fold, the seam and the holes that a field's 2-D coordinates show."""
 
+import collections
 import functools
 
 import blockwork as bw
@@ -134,6 +135,17 @@ def test_a_job_on_a_c_grid_must_say_where_each_array_lies():
     assert_close(bw.open("out.zarr", "result").values, truth("mom", "uv"))
 
 
+@pytest.mark.parametrize("holder", ["dict", "attribute", "file"])
+def test_so_it_must_wherever_its_callback_keeps_them(holder):
+    u, v = arctic("mom", "u"), arctic("mom", "v")
+    v.to_netcdf("v.nc")
+    held = {"dict": dict(v=v), "attribute": collections.UserDict(v=v), "file": bw.open("v.nc")}[holder]
+    job = bw.Job.like(u, ghost={"y": DEPTH, "x": DEPTH}, **AROUND)
+    job.load(lambda block: dict(u=block.read(u), v=block.read(held["v"])))
+    with pytest.raises(bw.BadInput, match="lie on different points"):
+        job.swap_ghosts("u", "v", fold="vector")
+
+
 @pytest.mark.parametrize("names", [dict(y="yq"), dict(x="xq"), dict(y="yq", x="xq")], ids=str)
 def test_an_array_whose_points_nothing_places_does_not_get_the_fold_of_another(names):
     t, v = arctic("mom")[0], arctic("mom", "v")[0].rename(names)
@@ -150,6 +162,15 @@ def test_an_array_whose_points_nothing_places_does_not_get_the_fold_of_another(n
         job.label(bare, above=0)
     for like in t, t.reset_coords(drop=True):
         job.swap_ghosts("t", fold="scalar", like=like)
+
+
+@pytest.mark.known_issue("label-by-name-takes-the-fold-of-another-variable")
+def test_nor_does_one_that_label_is_given_by_its_name():
+    t, u = arctic("mom")[0], arctic("mom", "u")[0].rename(x="xq").reset_coords(drop=True)
+    job = bw.Job.like(t, ghost=1, periodic="x")
+    job.load(lambda block: dict(t=block.read(t), u=block.read(u)))
+    with pytest.raises(bw.BadInput):
+        job.label("u", above=0)
 
 
 def test_the_coordinates_of_a_block_go_on_too():
