@@ -66,13 +66,10 @@ class Computation:
         self._call = DatasetCall("compute", self._fields, self._arrays.values(), *self._blocks.grid(),
                                  self._blocks.options, only_write=output is not None)
         self._call.job._other_inputs.append(self._original)
-<<<<<<< HEAD
         if self._succession is not None:
             name_call(self._call.job)
-=======
         if self._succession:
             self._call.job._plan.note_append(topic_of(output))
->>>>>>> b00ab61c
         self._call.job.record_settings(chunks=self._named, fixed_types=json.dumps(self._fixed_types))
         self._derived = repr(list(self._arrays)), identity_of(self._frame.variables)
         if output is None:
