@@ -12,4 +12,4 @@ Group: identity. Kind: broken promise. Rank: 3. State: fixed.
 
 **Test.** `test_upgrades.py::test_a_pool_of_another_version_is_refused_until_it_has_stopped`.
 
-**Cost.** A pool of another version that was killed still seems to have machines, so the new one needs another directory.
+**Cost.** If a pool of another version was killed, the new one first watches its machines for 2 s. The first version of this fix refused such a directory for good, as an independent review found.

@@ -3,7 +3,10 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 
+#include <thread>
+
 #include "core/hash.hpp"
+#include "job/lease_keeper.hpp"
 #include "protocol/session/roster.hpp"
 #include "storage/ledger/registers.hpp"
 #include "storage/permissions.hpp"
@@ -24,6 +27,16 @@ Bytes bytes_of(const JobRequest& request) {
 std::string own_format() {
   const Handover handover{.node = NodeOptions(), .pool = PoolPlace(), .ticket = Ticket()};
   return fmt::format("{:016x}", digest_of(to_bytes(bytes_of({}), handover.text())));
+}
+
+// Machines that were killed seem present until somebody has watched them fall silent.
+bool has_live_machine(session::Roster& roster) {
+  const Time deadline = lease_clock() + 3 * Timeouts::role_timeout;
+  for (roster.refresh(); !roster.present().empty();
+       std::this_thread::sleep_for(Timeouts::role_timeout / 50)) {
+    if (roster.watch(0, lease_clock()) || lease_clock() > deadline) return true;
+  }
+  return false;
 }
 
 // A `count` of zero stands for all bytes from `first` on.
@@ -63,9 +76,8 @@ PoolDir PoolDir::make(const fs::path& path) {
   if (read_file(path / name_of_format) == own_format()) return pool;
   const std::unique_ptr<Registers> registers = pool.seat_registers();
   session::Roster roster(*registers);
-  roster.refresh();
   // Another command of this version may have written the file since, and started its machines.
-  if (!roster.present().empty()) pool.check_format();
+  if (has_live_machine(roster)) pool.check_format();
   replace_file(path / name_of_format, own_format(), Durable::yes);
   return pool;
 }

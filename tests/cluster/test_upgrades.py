@@ -1,8 +1,10 @@
 """What 66255f74 has left on a machine is refused by its version, and is left whole."""
 
 import json
+import os
+import signal
 
-from harness import BLOCKWORK, blockwork, wait_until
+from harness import BLOCKWORK, blockwork, children, wait_until
 
 LEDGER = {"ca": "", "certificate": "", "dir": "/ledger", "endpoints": [], "key": "blockwork/39c0", "private_key": ""}
 # It has just the fields that 66255f74 writes. Add none.
@@ -50,6 +52,7 @@ def test_a_pool_of_another_version_is_refused_until_it_has_stopped(jobs):
     assert "another version" in start().stderr
     client = blockwork("drill --pool", dir)
     assert client.returncode == 2 and "another version" in client.stderr, client.stderr
-    first.process.terminate()
-    assert first.wait() == 0 and "ready" in start().stdout
+    for machine in children(first.process.pid):
+        os.kill(machine, signal.SIGKILL)
+    assert first.wait() == 1 and "ready" in start().stdout
     blockwork("drill --pool", dir, check=True)
