@@ -9,7 +9,7 @@ Group: identity. Kind: wrong answer. Rank: 3. State: open.
 **Cause.** A program that skips a job without making it looks exactly like one that comes to that job again.
 
 **Attempts.** It is fixed for a Python script whose jobs differ in a line, a loop's variable, the working directory or a variable of the environment, by [their call sites](../call-sites.md). That holds on one host, and [on separate machines](a-resume-under-slurm-gives-a-member-the-result-of-another-folder.md). It covers `map`, an executor, `range(len(left))`, a deque, and a function that `while True` calls.
-It remains for C++, and for a loop whose head does not show its turn, such as `while is_any_left():`, or `map` over objects that differ in no text or whole number.
+It remains for C++, and for a loop whose head does not show its turn, such as `while is_any_left():`, `range(count)` with a shrinking count, or `map` over objects that differ in no text or whole number.
 
 We also tried giving no saved result to a job that is not closed, on one host. That mends the test below. But every finished job of the analyst's code is then computed again in each resume, which four tests of promise 186 caught.
 And it closes only a part. An unfinished job's commit still went to another job, so commits would have to be dropped too, and no such job could ever be resumed. A self-contained job in C++ would still be confused by what it captures.

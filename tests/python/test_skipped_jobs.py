@@ -30,6 +30,8 @@ SCRIPTS = {
                    "    with concurrent.futures.ThreadPoolExecutor() as threads:\n"
                    "        threads.submit(model, member).result()",
     "indexes": "left = range(first, 4)\nfor at in range(len(left)):\n    model(left[at])",
+    "rows": "import pandas\nleft = pandas.DataFrame({'member': range(first, 4), 'name': 'a'})\n"
+            "for at in range(len(left)):\n    model(left.member[at])",
     "a deque": "import collections\nleft = collections.deque(range(first, 4))\nwhile left:\n    model(left.popleft())",
     "a walrus": "left = iter(range(first, 4))\nwhile member := str(next(left, '')):\n    model(int(member))",
     "while True": "left = list(range(first, 4))\nwhile True:\n    model(left.pop(0))\n    if not left:\n        break",

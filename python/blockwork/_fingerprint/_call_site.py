@@ -11,6 +11,7 @@ import dataclasses
 import datetime
 import functools
 import inspect
+import itertools
 import linecache
 import os
 import re
@@ -24,7 +25,7 @@ import numpy as np
 from .._errors import BadInput
 from ._circumstances import is_temporary
 from ._code import is_analysts
-from ._digest import _is_start_time, digest_of
+from ._digest import _is_start_time, _kinds, digest_of
 
 Rule = Callable[[Any, FrameType], Any]  # what counts of a variable's value, or None
 Loop = tuple[int, int, dict[str, Rule]]  # its first and last line, and its variables
@@ -65,8 +66,14 @@ def _countdown_or_members(value: Any, frame: FrameType) -> Any:
 
 
 def _item(index: str, values: Any, frame: FrameType) -> Any:
-    is_list = type(values) in (list, tuple, range) or (type(values) is np.ndarray and values.ndim == 1)
-    return list(values[at:at + 1]) if is_list and type(at := _variable(frame, index)) is int else None
+    kind: Any = type(values)
+    if type(at := _variable(frame, index)) is not int or at < 0:
+        return None
+    if "pandas.DataFrame" in _kinds(kind):
+        return values.iloc[at:at + 1].to_numpy().tolist()
+    is_list = kind in (list, tuple, range, str, dict, collections.deque) or (
+        _kinds(kind) & {"numpy.ndarray", "pandas.Index", "pandas.Series"} and values.ndim == 1)
+    return list(itertools.islice(values, at, at + 1)) if is_list else None
 
 
 def _variables_of_for(loop: ast.For | ast.comprehension) -> dict[str, Rule]:
