@@ -194,8 +194,11 @@ void Keeper::start_computing() {
   const std::int64_t cores = runner_.cores();
   const std::int64_t lanes = count_lanes(context_.plan, cores);
   const std::int64_t blocks = context_.block_count();
+  bool has_room = true;
   for (auto& [first, work] : open_) {
     Attempt& attempt = work.attempt;
+    // Reserves may come before the lowest segment that is not accepted, which needs no room.
+    if (!has_room && !attempt.dealt().must_take) continue;
     if (attempt.count_queued() > 0 && !attempt.dealt().team.empty()) {
       attempt.compute_next(0);
       continue;
@@ -203,8 +206,11 @@ void Keeper::start_computing() {
     while (attempt.count_queued() > 0) {
       const std::int64_t free = runner_.free_cores();
       if (free == 0 || runner_.count_computing() >= lanes) return;
-      if (!attempt.dealt().must_take && is_full(runner_.count_computing() * runner_.window_bytes()))
-        return;
+      if (!attempt.dealt().must_take &&
+          is_full(runner_.count_computing() * runner_.window_bytes())) {
+        has_room = false;
+        break;
+      }
       const std::int64_t left = count_queued() + windows_to_come_;
       const auto share = static_cast<std::int64_t>(
           std::bit_ceil(static_cast<std::uint64_t>(divide_up(cores, left))));

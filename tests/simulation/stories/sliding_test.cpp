@@ -107,6 +107,19 @@ TEST(Sliding, DeathsWithReplacementsCostLessThanAQuarter) {
   EXPECT_LT(Story(scenario).took(), 1.25 * usual);
 }
 
+// A machine is cut off for a moment, so its accepted windows are dealt again as reserves. One of
+// those is enough to fill the machine that gets them.
+TEST(Sliding, ReservesThatFillAMachineDoNotKeepItFromTheLowestSegment) {
+  for (const std::size_t machine : {1, 2, 3}) {
+    Scenario scenario = long_record(4, 60, 1s);
+    scenario.settings.commit_every = 50;
+    scenario.settings.max_waiting_bytes = 0;
+    scenario.faults = {
+        {.kind = "partition-from-all", .wait = 8s, .machine = machine, .lasts = 700ms}};
+    EXPECT_TRUE(Story(scenario).record().is_done());
+  }
+}
+
 // Windows of so many seconds, and no others, for a team of two machines each.
 Scenario two_teams(Duration window_time, const char* fault) {
   Scenario scenario = long_record(4, 2, 2 * window_time);
