@@ -63,10 +63,16 @@ bool FullStores::is_time_to_try_elsewhere(std::span<const Machine> machines, Tim
 // is too large for any. A disk that is simply full fails the probe too, and says nothing about the
 // others.
 void FullStores::count_working_stores(std::span<const Machine> machines) {
-  working_stores_evicted_ += std::erase_if(evicted_, [&](const auto& entry) {
+  const std::size_t passed = std::erase_if(evicted_, [&](const auto& entry) {
     const auto machine = std::ranges::find(machines, entry.second, &Machine::id);
     return machine != machines.end() && machine->incarnation != entry.first && machine->is_writable;
   });
+  if (passed == 0) return;
+  // Beyond the limit this counts the tries elsewhere, each of which doubles the wait for the next.
+  // So each counts once, and the evictions before the pause do not count.
+  const std::size_t most = std::max(working_stores_evicted_ + 1, max_evictions_of_working_stores);
+  working_stores_evicted_ = std::min(working_stores_evicted_ + passed, most);
+  if (working_stores_evicted_ >= max_evictions_of_working_stores) evicted_.clear();
 }
 
 void FullStores::on_commit() {

@@ -59,6 +59,17 @@ TEST_F(FullStoresTest, APausedJobTriesOtherMachinesAtIntervalsThatDouble) {
   for (int i = 0; i < 200; ++i) ASSERT_FALSE(refuse(5, true)) << i;
 }
 
+TEST_F(FullStoresTest, ManyDisksThatRecoverLateDoNotPutOffTheFirstTry) {
+  for (std::size_t i = 0; i < 5; ++i) EXPECT_TRUE(refuse(i, false));
+  for (std::size_t i = 0; i < 5; ++i) {
+    machines[i].is_failing = false;
+    machines[i].is_writable = true;
+    stores.review(machines, job, now);
+  }
+  for (int i = 0; i < 10; ++i) ASSERT_FALSE(refuse(5, true)) << i;
+  EXPECT_TRUE(refuse(5, true));
+}
+
 TEST_F(FullStoresTest, DisksThatAreSimplyFullAreEvictedUntilNoneIsLeft) {
   for (std::size_t i = 0; i < 7; ++i) EXPECT_TRUE(refuse(i, false)) << i;
   EXPECT_FALSE(refuse(7, false));
