@@ -8,8 +8,9 @@ Group: progress. Kind: broken promise. Rank: 3. State: fixed.
 
 **Cause.** A failure is the job's own if it has happened on every machine. Machines with a failing store were left out of that count.
 
-**Fix.** They count. A real flaw still ends the job, since they get the blocks once the machine that keeps failing is on probation.
+**Fix.** They count until that machine has failed five times, the last of them after a probation.
+At first they counted for ever. Seed 45949006983 showed that a flawed job then never ends, if a disk stays full and its machine cannot come as far as the flaw. With eight tries it ended too late in seed 5761505836.
 
-**Test.** `DiskTrouble.FullDisksDoNotMakeOneBadMachineAFlawOfTheJob`.
+**Test.** `DiskTrouble.FullDisksDoNotMakeOneBadMachineAFlawOfTheJob` and `HealthMonitor.DisksThatStayFullDoNotKeepAFlawedJobFromEnding`.
 
-**Cost.** While other disks are full, a real flaw is reported a few recoveries later.
+**Cost.** While other disks are full, a real flaw is reported four recoveries later. [If both faults last](a-machine-that-stays-bad-fails-a-job-whose-other-disks-stay-full.md), the job still fails.

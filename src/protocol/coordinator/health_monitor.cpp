@@ -70,10 +70,14 @@ std::optional<Incident> find_exception(const ClusterSnapshot& cluster, const Mem
   return Incident{Kind::threw, member.node.name, failure.site, std::string(message_of(failure))};
 }
 
-// Every machine that is, or may yet prove to be, alive and able to run blocks. One whose disk is
-// full counts too: it gets them once it has room, or once the others are on probation.
-std::vector<std::string> candidates_for_blocks(const ClusterSnapshot& cluster) {
-  std::vector<std::string> able;
+// Every machine that is, or may yet prove to be, alive and able to run the blocks in place of one
+// that has failed so many times. One whose disk is full may soon have room. But if it never has, a
+// flawed job must still end, so it counts only until the other has served one probation.
+std::vector<std::string> candidates_for_blocks(const ClusterSnapshot& cluster,
+                                               std::uint32_t failures) {
+  constexpr std::uint32_t max_tries_while_others_are_full = 5;
+  std::vector<std::string> all;
+  std::vector<std::string> with_store;
   for (const auto& [name, peer] : cluster.detector.peers()) {
     const bool is_awaited = !peer.heartbeat && cluster.view.member(*peer.machine).alive;
     if (!cluster.detector.present(peer) && !is_awaited) continue;
@@ -81,9 +85,10 @@ std::vector<std::string> candidates_for_blocks(const ClusterSnapshot& cluster) {
     if (is_new ? !may_work_for(cluster.record.launch, peer.heartbeat->worker_group->ticket)
                : peer.machine && !cluster.may_work(*peer.machine))
       continue;
-    able.push_back(name);
+    all.push_back(name);
+    if (!peer.heartbeat || !peer.heartbeat->store_failing) with_store.push_back(name);
   }
-  return able;
+  return with_store.empty() || failures < max_tries_while_others_are_full ? all : with_store;
 }
 
 }  // namespace
@@ -101,10 +106,11 @@ std::optional<Record> HealthMonitor::fail_job(const ClusterSnapshot& cluster) {
   }
   if (found.empty()) return std::nullopt;
 
-  const std::vector<std::string> candidates = candidates_for_blocks(cluster);
   Health health = cluster.record.health;
   for (const auto& [incident, failure] : found) {
     health.add(incident);
+    const std::vector<std::string> candidates =
+        candidates_for_blocks(cluster, health.of(incident.machine).failures);
     if (!is_fault_of_job(incident, health, candidates, cluster.plan.slide.has_value())) continue;
     Record next = cluster.record;
     next.outcome = Outcome{failure.kind, failure.reason};

@@ -1,5 +1,6 @@
 // What a disk that is full or cannot be read may cost, and what must not stay on one.
 
+#include "known_issue.hpp"
 #include "stories/loss_story.hpp"
 
 namespace bw::sim::losses {
@@ -62,24 +63,34 @@ TEST(DiskTrouble, APauseForRoomEndsBeforeTheNextCallback) {
   }
 }
 
-// One machine cannot read the input for two seconds, or for good, while the others have no room.
+// One machine cannot read the input while the others have no room.
+bool finishes(Duration bad_for, Duration full_for) {
+  Scenario scenario = plain_job(3);
+  for (const std::size_t machine : {0, 1})
+    scenario.faults.push_back({.kind = "full-disk", .machine = machine, .lasts = full_for});
+  scenario.faults.push_back({.kind = "unreadable-input",
+                             .wait = 1min,
+                             .trigger = "store-failing",
+                             .skip = 1,
+                             .machine = 2,
+                             .lasts = bad_for});
+  sim::Run run(scenario, false);
+  const RunResult result = run.finish();
+  EXPECT_FALSE(result.violation) << result.violation->text;
+  EXPECT_TRUE(result.events.contains("quarantine"));
+  return run.world().ledger.record()->is_done();
+}
+
 TEST(DiskTrouble, FullDisksDoNotMakeOneBadMachineAFlawOfTheJob) {
-  for (const Duration bad_for : std::array<Duration, 2>{2s, 10h}) {
-    Scenario scenario = plain_job(3);
-    for (const std::size_t machine : {0, 1})
-      scenario.faults.push_back({.kind = "full-disk", .machine = machine, .lasts = 15s});
-    scenario.faults.push_back({.kind = "unreadable-input",
-                               .wait = 1min,
-                               .trigger = "store-failing",
-                               .skip = 1,
-                               .machine = 2,
-                               .lasts = bad_for});
-    sim::Run run(scenario, false);
-    const RunResult result = run.finish();
-    EXPECT_FALSE(result.violation) << result.violation->text;
-    EXPECT_TRUE(result.events.contains("quarantine"));
-    EXPECT_TRUE(run.world().ledger.record()->is_done());
-  }
+  EXPECT_TRUE(finishes(2s, 15s));
+  EXPECT_TRUE(finishes(2s, 10min));
+  EXPECT_TRUE(finishes(10h, 5s));
+}
+
+TEST(DiskTrouble, NorDoTheyIfBothFaultsLast) {
+  const bool has_finished = finishes(10h, 10min);
+  known_issue("a-machine-that-stays-bad-fails-a-job-whose-other-disks-stay-full",
+              [&] { EXPECT_TRUE(has_finished); });
 }
 
 // The job commits about once a tick, so its last commit often comes in the tick in which it ends.

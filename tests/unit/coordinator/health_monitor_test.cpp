@@ -104,5 +104,17 @@ TEST(HealthMonitor, ReleasesAMachineWhenItsQuarantineExpires) {
   EXPECT_THAT(c.notes, testing::ElementsAre(testing::Field(&Note::event, Event::release)));
 }
 
+TEST(HealthMonitor, DisksThatStayFullDoNotKeepAFlawedJobFromEnding) {
+  TestCluster c;
+  const CallSite site{BlockId(0), Round(5)};
+  for (const int machine : {1, 2, 3}) c.heartbeats[machine].store_failing = true;
+  c.heartbeats[0].progress.failure = Failure{OutcomeKind::failed, "a flaw", site};
+  for (int tries = 1; tries < 5; ++tries) {
+    EXPECT_FALSE(HealthMonitor::fail_job(c.snapshot())) << tries;
+    c.record.health.add({Incident::Kind::threw, "m0", site});
+  }
+  EXPECT_TRUE(HealthMonitor::fail_job(c.snapshot()));
+}
+
 }  // namespace
 }  // namespace bw
