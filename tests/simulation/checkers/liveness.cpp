@@ -48,17 +48,15 @@ class Liveness : public Checker {
 
   // Windows that slide do not wait for the output's replicas, so one commit may need all their
   // pieces. In the seeds that let a replica fetch only one at a time, it is an advance when a slow
-  // disk stores something for the first time, or another disk first stores what a slow one has.
+  // disk stores something for the first time, or any disk first gets what another has had.
   void notice_new_pieces() {
     if (!truth_.job.plan.slide || world_.settings.output_window_bytes > 1) return;
-    for (const Machine& slow : world_.machines) {
-      if (slow.disk.slow == 0) continue;
-      for (const auto& [hash, blob] : slow.disk.contents()) {
-        for (const Machine& machine : world_.machines) {
-          if (!Disk::is_probe(blob.bytes) && machine.disk.contents().contains(hash) &&
-              stored_.emplace(machine.index, hash).second)
-            advanced_at_ = world_.now();
-        }
+    for (const Machine& machine : world_.machines) {
+      for (const auto& [hash, blob] : machine.disk.contents()) {
+        if (Disk::is_probe(blob.bytes)) continue;
+        std::set<std::size_t>& machines = stored_on_[hash];
+        if (machines.insert(machine.index).second && (machine.disk.slow > 0 || machines.size() > 1))
+          advanced_at_ = world_.now();
       }
     }
   }
@@ -125,7 +123,7 @@ class Liveness : public Checker {
   }
 
   std::set<std::pair<NodeInstanceId, NodeInstanceId>> searches_;
-  std::set<std::pair<std::size_t, Hash>> stored_;
+  std::map<Hash, std::set<std::size_t>> stored_on_;
   Time searched_at_{};
   Round committed_{};
   Round furthest_{};

@@ -93,6 +93,24 @@ TEST(DiskTrouble, NorDoTheyIfBothFaultsLast) {
               [&] { EXPECT_TRUE(has_finished); });
 }
 
+// Both machines stall just before the last try for a second holder of the result is over.
+TEST(DiskTrouble, ADiskThatIsFreedDuringAStallStillTakesTheResult) {
+  Scenario scenario = plain_job(2, 1s);
+  scenario.settings.commit_every = 1000;
+  scenario.faults = {{.kind = "full-disk", .machine = 0, .lasts = 20s},
+                     {.kind = "machine-pause",
+                      .wait = 1min,
+                      .trigger = "result-made",
+                      .delay = 1900ms,
+                      .machine = 0,
+                      .lasts = 30s},
+                     {.kind = "machine-pause", .machine = 1, .lasts = 30s}};
+  sim::Run run(scenario, false);
+  const RunResult result = run.finish();
+  ASSERT_FALSE(result.violation) << result.violation->text;
+  EXPECT_EQ(run.world().ledger.record()->outcome->log.holders.size(), 2);
+}
+
 // The job commits about once a tick, so its last commit often comes in the tick in which it ends.
 TEST(DiskTrouble, ACommitThatIsReplacedJustBeforeTheEndIsDeleted) {
   struct Watcher : Observer {
