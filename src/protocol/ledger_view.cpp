@@ -166,6 +166,8 @@ std::optional<Time> LedgerView::deserted_since() const {
   if (first_written_at_ != last_written_at_) return std::nullopt;
   const Duration age = context_.host.calendar_time() - last_written_at_;
   if (age <= context_.host.now() - started_at_) return std::nullopt;
+  // A later one may still be on its way to the ledger.
+  if (age <= Timeouts::status_interval + Timeouts::ledger_call) return context_.now;
   // Its writer may have lived, and committed, until the next was due.
   return context_.now - age + Timeouts::status_interval;
 }

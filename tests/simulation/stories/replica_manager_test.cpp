@@ -8,6 +8,7 @@
 
 #include "protocol/coordinator/replica_planner.hpp"
 #include "protocol/lasting/upload.hpp"
+#include "protocol/ledger_view.hpp"
 #include "protocol/node/output_replica.hpp"
 
 namespace bw {
@@ -135,6 +136,33 @@ TEST(Story, ADiskThatHasFailedOftenMayStillTakeAReplica) {
   for (; standings.count(Incident::Kind::store_full, now) < 4; now += 1s)
     standings.add({Incident::Kind::store_full, "m1"}, now);
   EXPECT_EQ(standings.of("m1", Health(), now).replicas, Standing::Replicas::if_no_other);
+}
+
+TEST(Story, AFreshStatusProvesNoSilence) {
+  struct WithLedger : Surroundings, Ledger {
+    Ledger& ledger() override { return *this; }
+    Duration calendar_time() override { return 1h + age; }
+    void read(std::uint64_t, std::function<void(std::optional<Entry>)> done) override {
+      done(Entry{1, to_bytes(Record{.version = 1, .view = std::make_shared<View>()}),
+                 to_bytes(CoordinatorStatus{.written_at = 1h})});
+    }
+    void compare_and_swap(std::uint64_t, Bytes, std::function<void(CasResult)>) override {
+      std::abort();
+    }
+    void write_status(Bytes) override { std::abort(); }
+    Duration age{};
+  } host;
+  const detail::Plan plan{Grid{.blocks = 1}};
+  const auto silence_if_status_has_age = [&](Duration age) {
+    host.age = age;
+    NodeContext context{plan, {}, {.name = "m0"}, host};
+    LedgerView ledger(context, [](const Record&) {});
+    ledger.start();
+    ledger.refresh({});
+    return context.now - ledger.deserted_since().value();
+  };
+  EXPECT_EQ(silence_if_status_has_age(200ms), 0s);
+  EXPECT_GT(silence_if_status_has_age(30s), 29s);
 }
 
 TEST(Story, AnUploadGoesOnForAsLongAsItsBytesMove) {
