@@ -9,7 +9,6 @@
 #include "job/program_dir.hpp"
 #include "job/sequence_dir.hpp"
 #include "launcher/gate.hpp"
-#include "launcher/resources.hpp"
 #include "status/status.hpp"
 #include "storage/permissions.hpp"
 
@@ -19,13 +18,6 @@ namespace {
 // Of a program that runs several jobs, that of the latest.
 bw::JobDir latest_job_in(const std::string& path) {
   return bw::JobDir(bw::jobs_in(bw::job_or_latest_of_pool(path)).back());
-}
-
-void override_memory(const std::string& size) {
-  const std::array words{"blockwork", "--memory", size.c_str()};
-  const std::uint64_t bytes =
-      bw::RunOptions::parse(words.size(), words.data()).memory_bytes.value();
-  setenv(bw::resumed_memory_variable, std::to_string(bytes).c_str(), /*replace=*/1);
 }
 
 // The directory may have been moved away, and its name given to another job.
@@ -164,9 +156,6 @@ int resume(const Words& words) {
   app.add_flag("--from-start", handover.from_start, "drop the commit and load the input again");
   add_unchanged_flag(app);
   add_any_order_flag(app);
-  app.add_option_function<std::string>("--memory", override_memory,
-                                       "for each machine, in place of what the job was given")
-      ->type_name("SIZE");
   parse(app, words);
 
   const bw::JobDir dir = dir_to_resume(path);

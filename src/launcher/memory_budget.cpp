@@ -54,7 +54,6 @@ void fit_in_memory(Settings& settings, const detail::Plan& plan, const RunOption
   lower(settings.output_window_bytes, memory / 32, 2 << 20);
   lower(settings.lasting_object_bytes, memory / 128, 1 << 20);
   lower(settings.max_group_bytes, memory / file.processes / 16, 1 << 20);
-  lower(settings.max_merged_bytes, room, memory / 8);
   if (!plan.slide) return;
   // A task's input and its results are copied on their way between the node and a worker.
   const std::uint64_t per_worker = (copies_of_block + 1) * plan.block_memory_bytes;

@@ -18,11 +18,6 @@ namespace {
 std::mutex given_out_mutex;
 std::map<std::string, Resources> given_out;
 
-std::optional<std::uint64_t> asked_memory(const RunOptions& options) {
-  const char* bytes = std::getenv(resumed_memory_variable);
-  return bytes != nullptr ? std::strtoull(bytes, nullptr, 10) : options.memory_bytes;
-}
-
 // What the answer depends on, apart from the host. All jobs on a real machine get one answer.
 std::string request_of(const RunOptions& options, const Handover& handover) {
   if (handover.node) return "node";
@@ -69,7 +64,7 @@ Resources own_resources(const RunOptions& options, const std::optional<NodeOptio
   const bool over_network = node && node->machines > on_this_host;
   return {.machines = node ? node->machines : on_this_host,
           .workers = workers,
-          .memory_bytes = asked_memory(options).value_or(memory_bytes() / 4 * 3 / on_this_host),
+          .memory_bytes = options.memory_bytes.value_or(memory_bytes() / 4 * 3 / on_this_host),
           .over_network = over_network,
           .workers_per_core = over_network ? std::max(workers / usable_cores(), 1) : 1};
 }

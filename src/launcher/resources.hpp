@@ -7,9 +7,6 @@
 
 namespace bw {
 
-// `blockwork resume --memory` sets it to a number of bytes, which overrides the program's own.
-inline constexpr const char* resumed_memory_variable = "BLOCKWORK_RESUMED_MEMORY";
-
 // What this machine has, whatever the job's other machines have. It asks no ledger.
 Resources own_resources(const RunOptions& options, const std::optional<NodeOptions>& node);
 

@@ -59,8 +59,6 @@ struct Settings {
   std::size_t max_busy_workers = SIZE_MAX;
   // `auto` chooses no group of a merge whose values take more than this together, but for pairs.
   std::uint64_t max_group_bytes = UINT64_MAX;
-  // The memory that this machine has for all its workers' copies of the results of merges.
-  std::uint64_t max_merged_bytes = UINT64_MAX;
 
   bool has_relays() const { return machines > relay_width; }
   // Whether a machine that begins the job alone goes ahead, and keeps one replica.

@@ -55,9 +55,6 @@ class Footprint:
                 self._peaks |= collections.Counter(sizes)
             time.sleep(0.01)
 
-    def has_measured(self):
-        return bool(self._peaks)
-
     def peak_mb(self):
         """Of the fullest machine. Waits for the launcher to exit."""
         self._thread.join()

@@ -59,3 +59,17 @@ def test_the_groups_of_a_scan_are_chosen_to_fit(jobs, script):
     assert_fits(jobs, script(large), sum(range(256)))
     groups = re.search(r"merge 1: auto chose ([\d,]+)", jobs.latest.stderr)[1]
     assert max(map(int, groups.split(","))) <= 4
+
+
+@pytest.mark.known_issue("what-each-worker-keeps-for-itself-can-exceed-the-memory")
+def test_a_large_result_of_a_merge_fits_or_is_refused(jobs, script):
+    path = script("""
+        import time, blockwork as bw, numpy as np
+        job = bw.Job(blocks=8)
+        job.load(lambda block: block.id, rereadable=True)
+        table = job.merge(lambda id: np.ones(0 if id else 5 << 20), lambda a, b: max(a, b, key=len))
+        job.each(lambda _, block: time.sleep(1) or block.get(table).sum())
+        job.run()""")
+    job = jobs.spawn([sys.executable, path, *"--processes 8 --memory 220M --dir job".split()], jobs.folder / "job")
+    peak = Footprint(job.process).peak_mb()
+    assert job.wait() == 2 or peak <= 220

@@ -71,13 +71,13 @@ bool BroadcastTree::on_given(const ValueGiven& given) {
   // worker asks again.
   if (given.offset != chunks.size() * chunk_bytes_) return true;
   chunks.push_back(given);
-  if (given.is_last()) {
+  if (given.is_last) {
     std::vector<Bytes> parts;
     for (const ValueGiven& chunk : chunks) parts.push_back(chunk.value);
     if (!keep(given.round, Bytes::joined(parts), wanted.source)) return false;
   }
   for (const WorkerId child : children) send_(child, given);
-  if (given.is_last()) asked_.erase(asked);
+  if (given.is_last) asked_.erase(asked);
   return true;
 }
 
@@ -92,7 +92,7 @@ void BroadcastTree::give(std::span<const WorkerId> children, Round round,
                          const Bytes& value) const {
   for (std::uint64_t offset = 0; offset == 0 || offset < value.size(); offset += chunk_bytes_) {
     const std::uint64_t size = std::min(chunk_bytes_, value.size() - offset);
-    const ValueGiven chunk{round, value.slice(offset, size), offset, value.size() - offset - size};
+    const ValueGiven chunk{round, value.slice(offset, size), offset, offset + size == value.size()};
     for (const WorkerId child : children) send_(child, chunk);
   }
 }

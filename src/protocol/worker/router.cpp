@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "base/require.hpp"
-#include "protocol/worker/merged_memory.hpp"
 
 namespace bw {
 
@@ -46,21 +45,7 @@ bool Router::is_throttled(Round round) const {
 }
 
 void Router::broadcast(Round round, const Bytes& value, std::optional<BlockId> source) {
-  if (!admit_value(round, value.size())) return;
   on_value(execution_->broadcasts.on_made(round, value, source));
-}
-
-// The results of merges cannot be spilled, since any callback may read them. So this halts the
-// worker, and returns false, if its machine has no room for one more of that size.
-bool Router::admit_value(Round round, std::uint64_t bytes) {
-  if (!execution_->sequence || round < execution_->sequence->last()) return true;  // a repeat
-  const RoundSpec& latest = execution_->sequence->at(execution_->sequence->last());
-  const std::optional<std::string> lack = lack_of_room(env_, latest.start.values, bytes);
-  if (lack) {
-    const LocalBlock& block = *std::ranges::max_element(blocks_.all(), {}, &LocalBlock::round);
-    execution_->executor.guard(block, round, [&] { throw JobFailed(*lack); });
-  }
-  return !lack;
 }
 
 void Router::send(WorkerId worker, PeerMessage::Body body) {
@@ -86,10 +71,8 @@ void Router::on_message(PeerMessage message) {
     }
   } else {
     const auto& given = std::get<ValueGiven>(message.body);
-    if (given.offset == 0 && !admit_value(given.round, given.value.size() + given.bytes_to_come))
-      return;
     const bool is_as_before = broadcasts.on_given(given);
-    if (given.is_last()) on_value(is_as_before);
+    if (given.is_last) on_value(is_as_before);
   }
 }
 

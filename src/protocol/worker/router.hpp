@@ -49,7 +49,6 @@ class Router {
   void add_to(Batches& batches, Envelope&& envelope) const;
   void deliver(LocalBlock& block, Envelope&& envelope);
   void on_envelopes(Epoch epoch, WorkerId from, std::vector<Envelope> envelopes);
-  bool admit_value(Round round, std::uint64_t bytes);
   void on_value(bool is_as_before);
   bool is_throttled(Round round) const;
 
