@@ -10,7 +10,7 @@ Group: library. Kind: wrong answer. Rank: 2. State: fixed.
 
 **Fix.** A part whose mean is NaN must have no cell that counts in the block's weight. That is asked of both parts, and of the first and the last layer, which show a range of days even if the values are steady. Every block now checks every merged dimension, and always across its end. Otherwise the call is refused, with the advice to select before the call.
 
-The function does not say how many cells it has used, so `"mean"` remains the analyst's word. We did not call the function on every layer, which would give exact weights for a mean along one dimension: that takes a millisecond for each layer of each block, and does nothing for a mean over several dimensions.
+The function does not say how many cells it has used, so `"mean"` remains the analyst's word. An independent check passed the guard with a false one, by masking a week inside a block whose values were all equal: 0.25 for 0.223. We did not call the function on every layer, which would give exact weights for a mean along one dimension: that takes a millisecond for each layer of each block, and does nothing for a mean over several dimensions.
 
 **Test.** `test_apply_means.py`, in which 11 new cases failed before.
 

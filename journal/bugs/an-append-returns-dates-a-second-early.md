@@ -8,8 +8,8 @@ Group: output. Kind: wrong answer. Rank: 3. State: fixed.
 
 **Cause.** A float64 of that size holds a time to 10 microseconds. We asked xarray for the part's own unit, and for such an epoch it cuts the rest off.
 
-**Fix.** Dates that are stored as reals are decoded to microseconds at least. They are then as exact as the file is.
+**Fix.** Each decoded date of the record's small variables is compared with its stored number, and rounded to the nearest. Our first fix asked xarray for microseconds. An independent check showed that other epochs then came back 256 ns off, and no longer matched the input's dates.
 
 **Test.** `test_encodings.py::test_dates_that_are_stored_as_reals_do_not_come_back_a_second_early`
 
-**Cost.** Such a result has `datetime64[us]`, although the part had seconds.
+**Cost.** None.

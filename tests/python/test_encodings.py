@@ -306,9 +306,10 @@ def test_a_mark_that_the_chosen_type_cannot_hold_is_accepted_in_every_part(encod
     np.testing.assert_array_equal(xr.load_dataset("record.nc").v, [[1, np.nan if cell < 0 else cell]] * 2)
 
 
-def test_dates_that_are_stored_as_reals_do_not_come_back_a_second_early():
-    hours = np.arange("2020-03-06T00", "2020-03-06T08", dtype="M8[h]").astype("M8[s]")
-    for part in hours[:4], hours[4:]:
+@pytest.mark.parametrize("units", ["days since 0001-01-01", "hours since 1950-01-01"])
+def test_dates_that_are_stored_as_reals_do_not_come_back_a_second_early(units):
+    dates = np.datetime64("2020-03-06", "s") + 600 * np.arange(8)
+    for part in dates[:4], dates[4:]:
         record = bw.compute(xr.DataArray(np.ones(4), {"time": part}), "record.nc", append_dim="time", processes=1,
-                            encoding={"time": {"units": "days since 0001-01-01", "calendar": "standard"}})
-    assert abs(record.time.values - hours).max() < np.timedelta64(20, "us")
+                            encoding={"time": {"units": units, "calendar": "standard"}})
+    np.testing.assert_array_equal(record.time, dates)

@@ -1,6 +1,10 @@
 """A pool accepts and refuses the same lazy arrays as the client, which alone has the Datasets that they came from."""
 
 import gc
+import importlib
+import os
+import subprocess
+import sys
 import time
 
 import numpy as np
@@ -8,6 +12,7 @@ import pandas as pd
 import pytest
 import xarray as xr
 import zarr
+from refusals import must_not_raise
 from test_pool_calls import machines, pool  # noqa: F401
 
 import blockwork as bw
@@ -72,3 +77,17 @@ def test_a_sharded_store_is_not_called_replaced(dtype):
     xr.Dataset({"mask": (("y", "x"), np.ones((8, 8), dtype))}).to_zarr(
         "mask.zarr", encoding={"mask": {"chunks": (4, 4), "shards": (8, 8)}})
     assert bw.reduce(xr.open_zarr("mask.zarr").mask, "sum", self_contained=True).item() == 64
+
+
+@pytest.mark.known_issue("a-hard-link-to-a-library-refuses-a-waiting-call")
+def test_a_new_link_to_a_library_does_not_matter(monkeypatch, tmp_path):
+    subprocess.run(["cc", "-shared", "-x", "c", os.devnull, "-o", "libsea.so"], check=True)
+    (tmp_path / "linked_sea.py").write_text(
+        f"import ctypes\nctypes.CDLL({str(tmp_path / 'libsea.so')!r})\ndef twice(cells): return 2 * cells")
+    monkeypatch.syspath_prepend(tmp_path)
+    while_the_call_waits(monkeypatch, lambda: os.link("libsea.so", "link"))
+    try:
+        with must_not_raise("libsea.so has changed"):
+            assert bw.apply(importlib.import_module("linked_sea").twice, xr.DataArray([1.]), self_contained=True) == 2
+    finally:
+        del sys.modules["linked_sea"]

@@ -136,8 +136,6 @@ class TimeEncoding(Encoding):
         if dtype != object and record is not None and self._unit_ns < tick_ns(dtype):
             dtype = next(finer for unit in ("ms", "us", "ns")
                          if tick_ns(finer := np.dtype(f"{dtype.kind}8[{unit}]")) == self._unit_ns)
-        if dtype.kind == "M" and self.dtype.kind == "f":  # xarray may cut 59.999997 s off at 59
-            dtype = np.promote_types(dtype, "M8[us]")
         self.decoding["mask_and_scale"] = True
         if dtype.kind == "m":
             self.attrs["dtype"], self.decoding["decode_timedelta"] = dtype.name, True
@@ -186,6 +184,15 @@ class TimeEncoding(Encoding):
             raise self._variable.conflict(f"has values that {self.dtype} cannot hold in {self.attrs['units']}, which "
                                           f"the new ones need; round those to {parts_of(attrs['units'])[0]}")
         return self._with_missing(known, is_known)
+
+    def rounded(self, decoded: np.ndarray, numbers: np.ndarray) -> np.ndarray:
+        """For an early epoch, xarray cuts 59.999997 s off at 59."""
+        if decoded.dtype not in ("M8[s]", "M8[ms]") or numbers.dtype != np.float64 or self.attrs.keys() & set(SCALING):
+            return decoded
+        is_known, ticks = ~_is_missing(decoded), np.zeros(decoded.shape, int)
+        lacking_ns = numbers[is_known] * self._unit_ns - self._clock.count(decoded[is_known]).astype(float)
+        ticks[is_known] = np.rint(lacking_ns / tick_ns(decoded.dtype))
+        return decoded + ticks
 
     def _with_missing(self, known: np.ndarray, is_known: np.ndarray) -> np.ndarray:
         stored = np.empty(is_known.shape, self.dtype)
