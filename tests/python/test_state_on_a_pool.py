@@ -237,3 +237,16 @@ def test_a_pool_has_a_cached_result_that_the_script_has_changed(tmp_path, pool):
     module = "@functools.cache\ndef settings(): return {'base': 1}\ndef density(): return settings()['base']"
     done = run(tmp_path, module, "sea.settings()['base'] = 2\nshow(sea.density)", "--pool", pool)
     assert (done.returncode, done.stdout) in [(0, "2\n"), (2, "")]
+
+
+@pytest.mark.known_issue("a-pool-aligns-a-field-of-a-packed-record")
+def test_a_field_of_a_packed_record_gives_the_same_bits(tmp_path, pool):  # noqa: F811
+    script = """
+        speed = np.zeros(100_000, "i1, f4")["f1"]
+        speed[:] = np.random.default_rng(1).random(100_000)
+        show(lambda: [(speed[:end].sum(), speed[:end] @ speed[:end]) for end in range(9_000, 100_000, 9_000)])
+    """
+    here, there = run(tmp_path, "", script), run(tmp_path, "", script, "--pool", pool)
+    if here.returncode or there.returncode:
+        pytest.fail(here.stderr + there.stderr)
+    assert here.stdout == there.stdout
