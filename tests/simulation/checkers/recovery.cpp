@@ -57,9 +57,19 @@ class Recoveries : public Checker {
     if (record->outcome || world_.now() < *since + limit) return;
     const Machine& victim = world_.machines[*truth_.faults.victims().begin()];
     const std::optional<MachineId> id = record->view->find(victim.name);
+    if (id && is_paused_for_a_word(*record, *id)) return;
     expect(
         victim.up() || !id || !record->view->member(*id).alive || record->view->count_alive() == 1,
         "{} is still a member {} ms after its death", victim.name, limit / 1ms);
+  }
+
+  // Promise 182: if only machines of a later launch are left, the job pauses, and begins no epoch.
+  bool is_paused_for_a_word(const Record& record, MachineId dead) const {
+    const CoordinatorStatus& status = *world_.ledger.coordinator_status();
+    return status.awaits_word && std::ranges::count(status.silent, dead) > 0 &&
+           std::ranges::none_of(world_.machines, [&](Machine& one) {
+             return one.up() && may_work_for(record.launch, one.node()->ticket);
+           });
   }
 
   void evicted(const Member& member) {
