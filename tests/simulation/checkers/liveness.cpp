@@ -49,9 +49,12 @@ class Liveness : public Checker {
   // Windows that slide do not wait for the output's replicas, so one commit may need all their
   // pieces. In the seeds that let a replica fetch only one at a time, it is an advance when a slow
   // disk stores something for the first time, or any disk first gets what another has had.
+  // In other jobs only a slow disk may need that long, if it has to fetch the commit's whole log.
   void notice_new_pieces() {
-    if (!truth_.job.plan.slide || world_.settings.output_window_bytes > 1) return;
+    const detail::Plan& plan = truth_.job.plan;
+    if ((!plan.slide && plan.outputs.empty()) || world_.settings.output_window_bytes > 1) return;
     for (const Machine& machine : world_.machines) {
+      if (!plan.slide && machine.disk.slow == 0) continue;
       for (const auto& [hash, blob] : machine.disk.contents()) {
         if (Disk::is_probe(blob.bytes)) continue;
         std::set<std::size_t>& machines = stored_on_[hash];
