@@ -30,6 +30,8 @@ SCRIPTS = {
                    "    with concurrent.futures.ThreadPoolExecutor() as threads:\n"
                    "        threads.submit(model, member).result()",
     "indexes": "left = range(first, 4)\nfor at in range(len(left)):\n    model(left[at])",
+    "rows": "import pandas\nleft = pandas.DataFrame({'member': range(first, 4), 'name': 'a'})\n"
+            "for at in range(len(left)):\n    model(left.member[at])",
     "a deque": "import collections\nleft = collections.deque(range(first, 4))\nwhile left:\n    model(left.popleft())",
     "a walrus": "left = iter(range(first, 4))\nwhile member := str(next(left, '')):\n    model(int(member))",
     "while True": "left = list(range(first, 4))\nwhile True:\n    model(left.pop(0))\n    if not left:\n        break",
@@ -48,6 +50,19 @@ def check_resume(script, last, options=("--dir", "job1")):
 @pytest.mark.parametrize("row, last", [*((row, 1) for row in SCRIPTS), ("for", 2), ("for", 3), ("map", 3)])
 def test_each_job_gets_its_own_result_and_is_computed_once(row, last):
     check_resume(SCRIPTS[row], last)
+
+
+@pytest.mark.parametrize("loop", [
+    "left = dict.fromkeys(left)\nwhile left:\n    del left[member := min(left)]\n    model(member)",
+    "count = len(left)\nwhile count > 0:\n    model(left[-count])\n    count -= 1"])
+def test_no_results_are_shifted_if_the_last_job_is_dropped(loop):
+    fail_here(MODEL.replace("LAST", "3") + "left = range(1, 5 - first)\n" + loop, "--dir", "job")
+    assert blockwork("resume job --unchanged").stdout == "12"
+
+
+def test_timings_among_the_arguments_make_no_job_another():
+    check_resume("import random\ndef step(given): model(given['member'])\n"
+                 "list(map(step, [dict(member=one, seconds=random.random()) for one in range(first, 4)]))", 3)
 
 
 def test_so_it_is_if_the_code_names_a_directory_for_each():

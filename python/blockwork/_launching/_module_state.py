@@ -21,13 +21,11 @@ from .._errors import BadInput
 from .._fingerprint._code import is_analysts
 from .._fingerprint._digest import Digest, Lookup
 from .._fingerprint._orders import InOrder
-from . import _caches
 from ._shared_objects import Place, _is_generator
 
 _PLAIN = {type(None), bool, int, float, complex, str, bytes, range, slice, pathlib.PosixPath, datetime.date,
           datetime.datetime, datetime.timedelta}
 _MAX_NUMBERS = 10_000  # More are data, which would be sent with every call.
-_ENTRIES = "the cache"  # the last key of the place of a cache's entries
 _ABSENT: Any = object()
 
 
@@ -50,19 +48,21 @@ class Unsent:
 
     def _refuse(self, *arguments: Any, **keywords: Any) -> NoReturn:
         raise BadInput(f"the job uses `{'.'.join(map(str, self._place))}`, which this process has changed, and which "
-                       "cannot be sent to a pool: make it inside your function, or run this job here, with pool=False")
+                       "cannot be sent to a pool. Reload that module, so that each machine makes its own, or run this "
+                       "job here, with pool=False")
 
     def __getattr__(self, name: str) -> NoReturn:
         raise AttributeError(name) if name.startswith("_") else self._refuse()
 
     __array__ = __bool__ = __call__ = __enter__ = __getitem__ = __iter__ = __len__ = __setitem__ = _refuse
+    __eq__ = __format__ = __hash__ = __str__ = _refuse
 
 
-def _in_place_of(own: Any, place: Place) -> Any:
-    unsent = Unsent(place)
+def _defaults_to_send(place: Place, value: Any, can_send: Callable[[Any], bool]) -> Any:
+    """One that cannot be sent must not take the others with it."""
     if place[-1] == "__defaults__":
-        return (unsent,) * len(own) if type(own) is tuple else ()
-    return dict.fromkeys(own if type(own) is dict else (), unsent) if place[-1] == "__kwdefaults__" else unsent
+        return tuple(one if can_send(one) else Unsent(place) for one in value)
+    return {name: one if can_send(one) else Unsent(place) for name, one in value.items()}
 
 
 def _is_setting(value: Any) -> bool:
@@ -79,15 +79,15 @@ def _is_setting(value: Any) -> bool:
     return True
 
 
-def _is_unset(value: Any) -> bool:
-    return value is None or value is _ABSENT or (type(value) in (dict, list) and not value)
+def is_cache(value: Any) -> bool:
+    return type(value).__name__ == "_lru_cache_wrapper"
 
 
 def _home_of(value: Any) -> Place | None:
     """The place at which an import makes it, if it is a module, a class or a function."""
     if issubclass(kind := type(value), ModuleType):
         return tuple(str(vars(value).get("__name__")).rsplit(".", 1))
-    if not (issubclass(kind, (type, FunctionType, staticmethod, classmethod)) or _caches.is_cache(value)):
+    if not (issubclass(kind, (type, FunctionType, staticmethod, classmethod)) or is_cache(value)):
         return None
     name = getattr(value, "__qualname__", "<none>")
     return None if "<" in name or value.__module__ == "__main__" else (value.__module__, *name.split("."))
@@ -105,16 +105,26 @@ def _members(holder: Any) -> dict[Any, Any]:
     if type(holder) is FunctionType:
         members |= dict(enumerate(holder.__closure__ or ()))
         members |= {name: one for name in ("__defaults__", "__kwdefaults__") if (one := getattr(holder, name))}
-    return members | ({_ENTRIES: _caches.entries_of(holder)} if _caches.is_cache(holder) else {})
+    return members
 
 
 def _assign(holder: Any, key: Any, value: Any) -> None:
-    if key == _ENTRIES:
-        _caches.fill(holder, value)
-    elif isinstance(holder, type):
+    if isinstance(holder, type):
         type.__setattr__(holder, key, value)  # No setter is to run again.
     else:
         setattr(holder, key, value)
+
+
+def _sharing_memory(values: Iterable[Any]) -> set[int]:
+    """The ids of the arrays of which one is a view of another. Their copies would be apart."""
+    by_base: dict[int, set[int]] = {}
+    for array in (one for one in values if type(one) is np.ndarray and one.flags.writeable):
+        by_base.setdefault(id(array if array.base is None else array.base), set()).add(id(array))
+    return {one for group in by_base.values() if len(group) > 1 for one in group}
+
+
+def _fits(sent: Any, own: np.ndarray) -> bool:
+    return type(sent) is np.ndarray and (sent.shape, sent.dtype) == (own.shape, own.dtype)
 
 
 def _state() -> Iterator[tuple[Place, Any, Any]]:
@@ -141,6 +151,10 @@ class _DigestOfState(Digest):
         except Exception as error:  # The job may never use it.
             return type(error).__name__
 
+    def _hash(self, value: Any) -> str:
+        """A notebook has streams of another kind."""
+        return "a stream" if value is sys.stdout or value is sys.stderr else super()._hash(value)
+
     def _parts(self, value: Any) -> Iterable[Any]:
         if home := _home_of(value):
             return home
@@ -160,7 +174,12 @@ class ModuleState:
         self._digests = {place: digest.of_any(one) for place, one in values.items()}
         self._values = {place: one for place, one in values.items()
                         if _is_setting(one) or (asked.get(place) and can_send(one))}
+        self._values |= {place: _defaults_to_send(place, values[place], can_send if asked[place] else _is_setting)
+                         for place in (asked.keys() & values.keys()) - self._values.keys()
+                         if place[-1] in ("__defaults__", "__kwdefaults__")}
         self._unsent = {place for place in values if place in asked and place not in self._values}
+        sharing = _sharing_memory(values.values())
+        self._of_views = {place for place, one in values.items() if id(one) in sharing}
         self._of_code = {place for place, one in values.items() if _home_of(one)}
 
     def _differences(self) -> dict[Place, tuple[Any, Any]]:
@@ -180,10 +199,11 @@ class ModuleState:
         differences = self._differences()
         if lacking := differences.keys() - self._values.keys() - self._unsent:
             raise LacksState("the machines have asked for the state of your modules", lacking)
-        if not any(place in self._values or not _is_unset(own) for place, (_, own) in differences.items()):
-            return  # All that the modules lack are handles that they have not opened yet.
+        sharing = _sharing_memory(one for _, _, one in _state()) if self._of_views else set()
         for place, (holder, own) in differences.items():
-            if place in self._values:
+            if place in self._of_views and id(own) in sharing and _fits(self._values.get(place), own):
+                own[...] = self._values[place]
+            elif place in self._values:
                 _assign(holder, place[-1], self._values[place])
-            elif place[-1] != _ENTRIES and place[-1] not in left_out:
-                _assign(holder, place[-1], _in_place_of(own, place))
+            elif place[-1] not in left_out:
+                _assign(holder, place[-1], Unsent(place))
