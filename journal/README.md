@@ -209,6 +209,7 @@ The tables below list every page. [docs/performance.md](../docs/performance.md) 
 | [unknown-versions](unknown-versions.md) | Under an untested xarray or Dask, our reader still reads the files. |
 | [orders-of-sets](orders-of-sets.md) | Sets are sent to a pool in their order, and a resume compares the orders that callbacks can see. |
 | [call-sites](call-sites.md) | A resume knows a job by its lines, its loops' variables and its folder, and computes again when in doubt. |
+| [module-state](module-state.md) | A pool is sent digests of the analyst's modules, and a machine asks for the values that differ from its own import. |
 
 ## The census
 | page | decision |
@@ -233,6 +234,7 @@ The tables below list every page. [docs/performance.md](../docs/performance.md) 
 | [eddy-atlas](eddy-atlas.md) | Links, measured variables and several thresholds come from one pass. |
 | [appending](appending.md) | A part of a record is selected, and a catalog is extended by new files. |
 | [finished-appends](finished-appends.md) | A job keeps what it planned from, and knows its output when that has been extended. |
+| [records-that-are-ahead](records-that-are-ahead.md) | What a resumed script may not read of a record that it has extended, and why its own code cannot be guarded. |
 | [tracks](tracks.md) | Trajectories come from an external sort, whose merge is the file's writer. |
 | [census-in-the-process](census-in-the-process.md) | `bw.census` is a job of its own process, and a Dataset reaches the rules for files with no copy. |
 
@@ -303,3 +305,4 @@ These pages record what reviewers found. They are not decisions.
 | [last-seeds](reviews/last-seeds.md) | 200,000 new seeds of the simulator. No answer was wrong, but 12 failed, for seven causes. |
 | [first-fixes-of-66255f74](reviews/first-fixes-of-66255f74.md) | Three checks of 66255f74, three of its first fixes, and the tests that those changed. |
 | [second-fixes-of-66255f74](reviews/second-fixes-of-66255f74.md) | Three checks of those fixes as a whole, three of the next ones, 400,000 seeds, and the tests that changed. |
+| [third-fixes-of-66255f74](reviews/third-fixes-of-66255f74.md) | Ten more checks, the seeds, the programs of earlier guides, and the tests that changed. |

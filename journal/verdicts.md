@@ -12,7 +12,7 @@ This page says what has become of each. Where it says that no fix is possible, t
 | D11 | No fix is possible: the first release left no record of unanswered copies, and refusing all of its stores would break the promise that they can be replaced |
 | an output inside a Parquet folder is refused late | Fixed for outputs. `--dir` there was not tried |
 | a large edited file in a bucket passes at the start | By reading only: the writer reads it in full before it replaces it, so nothing is lost |
-| float32 -0.0 is printed as 0 in a CSV | Not tried; the values are equal |
+| float32 -0.0 is printed as 0 in a CSV | Left. The values are equal, and promise 158 fixes a catalog's bytes |
 | four finds of the check of the fixes (killed remake, a writer of 66255f74, old labels, no dates) | Fixed, each with a test; their scripts give 0 |
 | a process outlived a refused census, once, at a load of 100 | Not reproduced. Perhaps a killed reader of headers, which `Forked::end` waits for only 1.3 s |
 | E30 (leaks) | Not tried. They cost only room |
@@ -58,7 +58,7 @@ This page says what has become of each. Where it says that no fix is possible, t
 | A new file is refused after a shuffled `isel`, a product and `sortby` | Fixed for NetCDF-4, where `test_against_xarray.py` draws such steps. Open for stores, with its test |
 | A variable that lacks the reduced dimension gains `quantile` | Reproduced, and fixed |
 | With two groupers and a `dim` that names neither's dimension, `reduce` ignores `by` | Not reproduced: with seasons and years, xarray 2026.9 ignores them too, with flox and without |
-| `link` keeps only a label's smallest gap | Not tried |
+| `link` keeps only a label's smallest gap | No bug, from the code. The documents give a gap only to a label that has no nearer successor |
 | **Pools, scripts and resuming** | |
 | A resume mixes two orders of a set | Repeated, and its control passed. Fixed for sets that callbacks name; open for those that they make |
 | A pool hangs after a death between two jobs | Repeated, and its control passed. Fixed |
@@ -105,7 +105,6 @@ This page says what has become of each. Where it says that no fix is possible, t
 | an append that changes the unit is killed between two outputs | Fixed, in `test_appended_times.py` |
 | `--dir` inside an output | Tried with the census: refused before any work, but an earlier store counts as edited until that folder is removed. Left |
 | four finds of the check of these fixes | Fixed, each with a test |
-| buckets: the four rows of "Not tried yet" | Not tried; keep them. They cost time or room, and need a large run or a race of a second |
 | **The census, grids and written fields** | |
 | D6 | Fixed for labels, halos and Python's `swap_ghosts`. Merge trees, a connectivity above 1 in three dimensions and C++'s ghosts are refused there |
 | E14, a hole beside the outermost rows of 2-D coordinates | Fixed: those rows are land, which is right for HYCOM too |
@@ -124,16 +123,13 @@ This page says what has become of each. Where it says that no fix is possible, t
 | `apply` on stored numbers keeps their `scale_factor` for a count | Reproduced, and left: the function's result has that attribute, as in xarray, and cannot be told from a packed one |
 | **Pools, scripts and resuming** | |
 | E4, E9: an undeclared file is edited during a launch | No fix is possible without a watcher; its page shows why. Open with its test |
-| D9: jobs that differ only in what no fingerprint covers | Fixed for the loops and lines of a Python script on one host. No fix covers all; open with its test |
 | A set that a callback makes | A preloaded hook fixed the hashes in a prototype, and is ruled out. Open with its test |
-| resuming, E32: a restored ledger that has the last commit is refused | Reproduced, with a backup from before a recovery. Not changed: that ledger has gone back (promise 66), and the refusal keeps everything. Promise 188's "one that has them all is accepted" does not hold for it. It has no test |
 | resuming, E32: input changes while the coordinator is stalled | Not reproduced in one run of three nodes, with the coordinator stopped for 12 s: all exited with 2. The message did not name the declared file, which promise 191 says it does. That has no test |
 | resuming: a map for writing of a file that was just written | Reproduced. Fixed |
 | resuming: the status when the launch's only machine hangs | Not reproduced in one run of two nodes: after SIGSTOP, the status and the holder both named `--unchanged` |
 | pools: 22 s to leave, whatever the grace | From the code, the pool now waits for the latest job's grace. Not run |
 | pools: an attribute of a DataFrame; a strided array | Both reproduced. Fixed |
 | pools: a Zarr result in a bucket counts as the analyst's code | Reproduced. The refusal names a remedy of one step; listed as a limit |
-| A running job has only a commit that is set aside, and only machines of a later launch | From the code, it begins again and drops that commit. Not run, and not changed; only the resume of a stopped job is fixed |
 | D13 | Fixed |
 | **Faults and saved work** | |
 | E3 | Fixed, but for one case. A resume counts as the user's word only after the job has named the risk. If the user gives that word wrongly, the old holder can still overwrite a file; that is open, with its test. |
@@ -142,7 +138,6 @@ This page says what has become of each. Where it says that no fix is possible, t
 | E23 | Reproduced: a lone new machine ran from round 8 to the end at 156 without a commit. Unchanged. The refusal of a job with local input is fixed. |
 | E24 | Reproduced: three fleets in turn found the copy out of reach, with no commit between them. The job returned to it twice, and the third time computed from the input, with the right answer. Unchanged: the limit keeps a damaged copy from being tried for ever. |
 | E29 | Tried with five machines and stripes, of which one, two or three died with their disks between the end and the publication. The output was right each time. The wait of 2 s was not tried. |
-| E31 | Not tried. |
 | E33 | As documented: after three finished jobs the ledger still had its record, status and registers, and only the lasting copy was gone. |
 | `blockwork restart` went to a copy whose objects were gone | Reproduced. A second restart finishes the job. Its message was wrong, which is fixed. |
 | states of 20 MB on slow links made no commit | An independent check reproduced it with 3 MB at 1 Mbit/s. Fixed, though that trial still makes only three or four commits where seven would fit. |
@@ -159,6 +154,59 @@ This page says what has become of each. Where it says that no fix is possible, t
 | E19 | Open, with `test_sigterm_to_every_process_saves_a_job_whose_callbacks_run_programs`. No fix was built. Its page says why undoing one callback is not sound. |
 | E20 | Fixed: `a-stall-while-a-script-writes-netcdf-fails-it.md`, for stalls of up to five minutes. |
 | `--map` exceeds `--memory` | Fixed by a refusal before the start: `the-map-takes-a-census-beyond-its-memory.md`. |
+| **Publishing and appending, at 5ae7892d** | |
+| A resumed script reads ahead | Fixed for Blockwork's calls and openers after an append. Open for the script's own code; its page shows why. The one sound rule was built, and taken out |
+| The same mistake elsewhere | A stalled machine read a later job's output and gave the answer. Fixed: it exits with 1. An independent check calls that a breach of promises 37 and 55; it is kept, since the old bug was a wrong answer |
+| E27: a job between two appends, on separate machines | Fixed for a job without outputs. Open for one with an output |
+| `bw.tracks` between two appends | That message was not reproduced. The script resumes while no later append has been made. After one, the call is refused with the true cause |
+| buckets: a writer crowds out the ledger | Tried once, with a store that serves one request at a time and takes 3 s for a part. The ledger was unreachable four times, and the job took 45 s in place of 29. No takeover followed, and the rows were right. Left, as a limit |
+| buckets: the writer of Parquet makes the parts itself | Reproduced once, by refusing one part to each other machine. It made four parts, and then asked them again. No event said why, and the count of rows was right. Left, as a limit |
+| buckets: a staged piece stays | Reproduced for a piece that lands after the output was replaced. Open, with its test. The same second was not staged |
+| buckets: a range of a CSV stays | Not staged; it is on the same page. `test_a_dead_writers_request_to_complete_an_upload_comes_too_late` checks that no output appears |
+| The lasting copy stays if the publisher dies | Reproduced, and fixed |
+| An append that changes a lone snapshot's unit of time is killed | Not reproduced in 8 cases: two formats, two moments, resumed or run again |
+| `bw.compute(xr.open_zarr(url))` after a killed switch of metadata | Reproduced. Open, with its test |
+| A machine that joins an append as it publishes exits with 2 | Not tried |
+| **The library's calls, at 5ae7892d** | |
+| `gather` renumbers keys after `.reindex(range(n))` | No fix is possible. That index is pandas' default one, which a table without keys has too. Give it a name |
+| `apply`, or `compute` of a loaded array, names a variable after a graph of Dask | Left, from the code. Once the graph is gone, that name cannot be told from one of the analyst's |
+| `apply` sorts labels of text if its blocks have different ones | Seen by an independent check, and left. Each value has its own label |
+| An append refuses a mark that the chosen type cannot hold, or returns a date a second early | Both reproduced. Fixed |
+| **Pools, scripts and resuming, at 5ae7892d** | |
+| D9: jobs that differ only in what no fingerprint covers | Fixed for Python's lines, loops and `map`, on one host and on separate machines. No fix covers all and keeps promise 186; open with its test |
+| A job on another line takes an unfinished one's commit | Reproduced. Fixed |
+| A loop's variable that holds itself | Reproduced. Fixed |
+| pools: a global that changed after Numba compiled, a filled cache, a hard mask | All reproduced. The first is refused, unless Numba loaded it from its cache on disk, and the mask is sent. Sending the cache made new wrong answers and was undone; open with its test |
+| pools: an alias of a module's list keeps the old one | Reproduced. Fixed |
+| pools: a set in `attrs`, or behind `dask.delayed` | Both reproduced. Fixed |
+| pools: `cached_property`, `singledispatch`, `query` | All reproduced. Fixed |
+| A closed call on `ds[list(a_set)]` | Reproduced. Open with its test |
+| resuming, E32: the message does not name the declared file | Reproduced. Fixed |
+| **Faults and saved work, at 5ae7892d** | |
+| A retrieval that failed is not repeated while another machine checks a slow disk | Not reproduced in 12 simulated runs, with a disk that hung for 25 s |
+| Under local locks, a resume on another host while a script is between two jobs | Not tried. By the code it is not seen there, since only jobs have leases |
+| A running job has only a commit that is set aside, and only machines of a later launch | Reproduced in the simulator and on real processes. Fixed |
+| A leaver that has run out of time (promise 244) | Reproduced in the simulator, where it also took along the only copy of a commit that was set aside. Fixed |
+| An outage, and then an empty ledger, with only a commit that is set aside | Two rules of the resume did not count that commit. Fixed, with a unit test. A requeue under Slurm was not run |
+| A second lasting copy that is out of reach | Reproduced. Fixed |
+| A lasting copy of another lineage is kept when a commit returns | Not run. By the code it cannot be: a commit that is newer and further than a copy, and does not go on from it, has overtaken and released that copy. The checker of lasting copies asserts it in every seed |
+| A pool's job goes on with one copy of its input (promise 29) | It did. Fixed: it waits, and says what to do |
+| One long outage of a disk counts several times in a pause | Reproduced in a unit test. Fixed |
+| "paused" while blocks are restored from a machine on probation | Reproduced in a unit test. Open with that test |
+| E31 | Reproduced only with the rates of that run given to the real checks, and on no real link. Open with that test |
+| A change of the record has no line in the log | Reproduced in a unit test. Open with that test |
+| resuming, E32: a restored ledger that has the last commit is refused | Open, and now has its page and test |
+| A paused standby loses the role | Open with its test. No new attempt: it cannot be told from a dead one |
+| A one-way `Links::by_rule` without `sources_of` | Fixed |
+| **Signals, memory and slow links, at 5ae7892d** | |
+| The 211 reproducers of the bugs of c3405da, at 5ae7892d | None has come back. 180 give 0, and 20 more with `BLOCKWORK_UNCHANGED=1`. The four that demand what was withdrawn give 1. Seven give 2, and the same seven do so at 66255f74; they were not adapted. |
+| slow links: evicted machines never join again | Reproduced with a true delay, and fixed. It had two causes: `an-evicted-machine-never-joins-over-a-slow-link.md` and `a-distant-machine-never-joins-a-busy-job.md`. Round trips of over 8 s were not tried. |
+| slow links: no commit in 100 s over a steady round trip of 7 s | No bug. In 400 s the unchanged code made its first commit after 130 s, and later one every 41 s, which is six round trips. |
+| D12: remote readers | Fixed by a refusal before the start: `remote-readers-take-a-machine-beyond-its-memory.md`. |
+| D12: results of merges | Open, with its test. A check that stopped such jobs was built, and undone: with it one death, three small machines, or a hidden last step failed a job that used to finish. See `what-each-worker-keeps-for-itself-can-exceed-the-memory.md`. |
+| `Forked::end` (40fc49b6), and a second outcome beside the last words (5f2e2d4a) | Each has a unit test now, which failed 3 times of 3 without its fix: `Forked.AReaderThatLacksACoreToDieOnIsNotLeftBehind` and `LastWords.NoThreadGoesOnFromItsLaunchWhileAnotherSaysThem`. |
+| `tests/cluster` on a busy host | No failure in 1,038 tests, which are half of it, nor in the 64 of `test_partitions.py`. The rest was not run that way. |
+| E19 | Open, with its test, which has a second case now. No fix was built. Its page has what each `--commit` saves, and what a copy before each callback would cost. |
 
 ## Not tried yet
 
@@ -166,20 +214,5 @@ These were seen once, or follow from the code, but no test reproduces them relia
 
 | where | what you would see |
 | --- | --- |
-| bad machines | While a job is paused, one long outage of a disk is counted several times, which lengthens that machine's quarantine. |
-| bad machines | The status still says "paused" while blocks are restored from a machine on probation. |
-| bad machines | A healthy machine whose link is full of input may be evicted as slow. It rejoins. |
-| buckets | If the ledger shares a small store with a large catalog, a new writer's requests can crowd it out. That causes needless takeovers, and delays commits. |
-| buckets | The writer of a Parquet file may fall back to making the parts itself, and no event says why. One of four large runs took 47 s in place of 14. |
-| the log | A change of the record has no line if the ledger took it without an answer, and another followed at once. |
-| buckets | A staged piece stays if the server stores it in the same second as the output, or after that output was replaced. |
-| buckets | A dead writer's late request can leave a range of a CSV in the staging area, on a server that revives an aborted upload, as versitygw does. |
-| losses | The lasting copy stays if the publisher dies just after publishing. Delete its `lasting-` folder. |
-| slow links | After round trips rose at once to 4 or 8 s, evicted machines never joined again. Over a steady round trip of 7 s, two machines joined but made no commit in 100 s, twice. |
 | losses | One trial on 44 machines, on a badly overloaded host, stayed paused. The same seed had passed before. |
-| losses | A running job whose only commit is set aside, and which has only machines of a later launch, begins again and drops that commit. |
-| pools | Seen once each, with status 0 and another answer than on the host: a function of Numba whose global changed after it was compiled, a module's filled `functools.cache`, and a hard mask. |
-| pools | A script's class with `functools.cached_property`, a `singledispatch` function and a variable of netCDF4 cannot be sent. `df.query("a > @limit")` fails there. |
-| resuming | A closed call on `ds[list(a_set)]` is refused for its fingerprint. With `bw.tracks` between two appends, a resume says that its output has changed. |
-| the library | `gather` renumbers keys after `.reindex(range(n))`. |
-| notices | A leaver that has run out of time may be let go while a part of the commit has only one other copy, against promise 244. |
+| resuming | Two nodes were killed in a loop of `compute(append_dim=)` that repeats a call, and both resumes exited with 2. That was so in 3 of 10 runs at 928a3d6a, and in none of 9 on later code. The cause was not found. |

@@ -5,7 +5,7 @@ the attempts that failed, its test, what a reviewer tried against the fix, and t
 and by how likely a user is to meet it.
 The open ones are the [known issues](../../README.md#known-issues). `tools/bug_index.py` writes this page.
 
-Of 1003 bugs, 985 are fixed and 18 are open.
+Of 1027 bugs, 998 are fixed and 29 are open.
 
 ## A replica counts only on evidence, and a job is done only when its own output is published
 
@@ -91,6 +91,8 @@ Of 1003 bugs, 985 are fixed and 18 are open.
 | [Two `blockwork restart` for one pause drop a sound lasting copy](two-restarts-at-once-drop-a-sound-lasting-copy.md) | lost data | 3 | fixed |
 | [Under Slurm, a result's only holder that is resumed without its store strands the commit](under-slurm-a-lost-shared-store-strands-the-commit.md) | lost data | 3 | fixed |
 | [A coordinator that waited for a second store kept out two machines that could have begun](waiting-coordinator-keeps-out-two-that-could-begin.md) | hang | 3 | fixed |
+| [A coordinator that wakes from a stall may end the job with one copy of its result](a-stalled-coordinator-ends-with-one-copy-of-the-result.md) | lesser fault | 4 | fixed |
+| [A status that is still on its way shortens the wait before a redo](a-status-on-its-way-shortens-the-wait-before-a-redo.md) | failed check | 4 | fixed |
 | [The lasting copy stays if the publisher dies just after publishing](the-lasting-copy-stays-if-the-publisher-dies.md) | broken promise | 5 | fixed |
 
 ## Missing or changed input is never taken for data
@@ -99,6 +101,7 @@ Of 1003 bugs, 985 are fixed and 18 are open.
 | --- | --- | --- | --- |
 | [A new or remote store is refused if the script has changed its dates and let go of the Dataset](a-new-store-with-dates-of-the-scripts-own-is-refused.md) | broken promise | 3 | open |
 | [A replaced store passes if the script has reduced its dates away, and kept nothing that has them](a-replaced-store-passes-if-nothing-remembers-its-dates.md) | unnoticed change | 3 | open |
+| [After a killed append, a store in a bucket is refused if xarray has opened it](an-unsettled-store-is-refused-through-xarray.md) | broken promise | 5 | open |
 | [After arithmetic or a renaming, the census took nominal axes, or another field's map, for the grid](a-computed-dataset-falls-back-to-nominal-axes.md) | wrong answer | 1 | fixed |
 | [A pool reads the file that has replaced an open one](a-pool-reads-the-file-that-replaced-an-open-one.md) | wrong answer | 1 | fixed |
 | [A rotated pole was taken for the true one](a-rotated-pole-is-taken-for-the-true-one.md) | wrong answer | 1 | fixed |
@@ -134,6 +137,7 @@ Of 1003 bugs, 985 are fixed and 18 are open.
 | [A replaced forecast got the old dates, if those were no dimension](a-forecast-with-steps-gets-the-old-dates.md) | wrong answer | 2 | fixed |
 | [A grid in which no cell had a position gave an empty catalog](a-grid-without-positions-gives-an-empty-catalog.md) | wrong answer | 2 | fixed |
 | [A script took unchanged input for changed after a job that only one machine had survived](a-job-after-one-survivor-calls-its-input-changed.md) | broken promise | 2 | fixed |
+| [A machine is given the header of an output's earlier edition](a-machine-is-given-the-header-of-an-earlier-edition.md) | wrong answer | 2 | fixed |
 | [The census used the first day's mask for all days, if each had its own file](a-mask-in-daily-files-is-that-of-the-first-day.md) | wrong answer | 2 | fixed |
 | [After `ds.uo * ds.mask`, the census turned velocities twice, or took centimetres for metres](a-masked-dataset-is-turned-twice.md) | wrong answer | 2 | fixed |
 | [A pattern leaves out the files that cannot be listed](a-pattern-loses-the-files-that-cannot-be-listed.md) | wrong answer | 2 | fixed |
@@ -296,6 +300,7 @@ Of 1003 bugs, 985 are fixed and 18 are open.
 
 | bug | kind | rank | state |
 | --- | --- | --- | --- |
+| [A request that a bucket carries out long after its job leaves an object for good](a-request-that-lands-after-the-next-job-leaves-an-object.md) | broken promise | 5 | open |
 | [An append that woke late cut a later one back](a-late-append-cuts-a-later-one-back.md) | lost data | 1 | fixed |
 | [A pool that is started again replaces a later output](a-restarted-pool-replaces-a-later-output.md) | lost data | 1 | fixed |
 | [A result is read from the file that it has replaced](a-result-is-read-from-the-file-that-it-replaced.md) | wrong answer | 1 | fixed |
@@ -321,6 +326,7 @@ Of 1003 bugs, 985 are fixed and 18 are open.
 | [`synth` and `report` replaced any file](synth-and-report-destroy-any-file.md) | lost data | 1 | fixed |
 | [Time bounds get other units than their times](time-bounds-get-other-units-than-their-times.md) | wrong answer | 1 | fixed |
 | [Two appends of the same days both succeed, and one is lost](two-appends-of-one-day-both-succeed.md) | lost data | 1 | fixed |
+| [Cancelling a pool's job leaves new labels beside the old catalog](a-cancel-leaves-new-labels-beside-the-old-catalog.md) | broken promise | 2 | fixed |
 | [A damaged draft was published](a-damaged-draft-is-published.md) | wrong answer | 2 | fixed |
 | [A failed read put the seal over a store's metadata](a-failed-read-puts-the-seal-over-a-stores-metadata.md) | wrong answer | 2 | fixed |
 | [An append that is killed, or collides with another, blocks the next](a-killed-append-blocks-the-next.md) | broken promise | 2 | fixed |
@@ -373,6 +379,8 @@ Of 1003 bugs, 985 are fixed and 18 are open.
 | [An append hides a folder of Parquet that was uploaded](an-append-hides-an-uploaded-folder-of-parquet.md) | wrong answer | 3 | fixed |
 | [An append is refused if its catalog is published while it plans](an-append-is-refused-if-its-catalog-changes-as-it-plans.md) | lesser fault | 3 | fixed |
 | [An append leaves the dates out of order](an-append-leaves-the-dates-out-of-order.md) | lesser fault | 3 | fixed |
+| [An append refused the missing value that its first part had](an-append-refuses-the-mark-that-its-first-part-had.md) | broken promise | 3 | fixed |
+| [An append returned dates a second early](an-append-returns-dates-a-second-early.md) | wrong answer | 3 | fixed |
 | [An atlas for py-eddy-tracker calls a radius in km metres](an-atlas-calls-a-radius-in-km-metres.md) | wrong answer | 3 | fixed |
 | [An attribute's name fails a NetCDF output only after the job has run](an-attributes-name-fails-netcdf-after-the-job.md) | broken promise | 3 | fixed |
 | [A record of 66255f74 that has missing text refuses every append](an-earlier-record-with-missing-text-is-not-extended.md) | broken promise | 3 | fixed |
@@ -406,15 +414,19 @@ Of 1003 bugs, 985 are fixed and 18 are open.
 | [A field that is written with the `attrs` of a packed variable is unpacked twice](written-field-is-unpacked-twice.md) | wrong answer | 3 | fixed |
 | [A CSV in a bucket is published without a note that is too long](a-csv-in-a-bucket-loses-a-long-note.md) | broken promise | 5 | fixed |
 | [A Parquet catalog that begins before 1582 cannot be extended past that year](a-parquet-record-cannot-be-extended-past-1582.md) | broken promise | 5 | fixed |
+| [Parquet in a bucket cannot be extended if its name ends in a slash](parquet-with-a-closing-slash-is-not-extended.md) | broken promise | 5 | fixed |
 
 ## A job resumes only on its own commit, and what cannot be compared is not assumed equal
 
 | bug | kind | rank | state |
 | --- | --- | --- | --- |
+| [A pool refuses a waiting call if a hard link to a loaded library is made or removed](a-hard-link-to-a-library-refuses-a-waiting-call.md) | lesser fault | 3 | open |
+| [A pool computes afresh what the client has in a cache](a-pool-computes-what-the-client-has-cached.md) | wrong answer | 3 | open |
 | [A set of strings that a callback makes itself has another order on a pool, and in a resume](a-set-that-a-callback-makes-has-another-order.md) | unnoticed change | 3 | open |
 | [An undeclared file that is edited during a launch is not noticed](an-undeclared-file-that-is-edited-during-a-launch-is-not-noticed.md) | unnoticed change | 3 | open |
 | [A resume confuses two jobs with one fingerprint if the program skips the first](jobs-with-one-fingerprint-are-confused-if-one-is-skipped.md) | wrong answer | 3 | open |
 | [A call on variables in the order of a set is not resumed](a-call-on-variables-in-the-order-of-a-set-is-not-resumed.md) | broken promise | 4 | open |
+| [A pool gives other last bits for a field of a packed record](a-pool-aligns-a-field-of-a-packed-record.md) | broken promise | 4 | open |
 | [Only one machine knew which file a finished job had read, and another gave the old result](a-finished-jobs-notes-were-known-to-one-machine.md) | wrong answer | 1 | fixed |
 | [A resume gives a job the result of one that the script has skipped](a-job-gets-the-result-of-a-skipped-one.md) | wrong answer | 1 | fixed |
 | [A machine whose ledger is mounted late passes for one of the first launch](a-late-mount-gives-the-ticket-of-the-first-launch.md) | wrong answer | 1 | fixed |
@@ -523,7 +535,6 @@ Of 1003 bugs, 985 are fixed and 18 are open.
 | [A package's own start time was taken for a setting](a-packages-own-start-time-is-taken-for-a-setting.md) | broken promise | 3 | fixed |
 | [A pool adds the cells of a strided array in another order](a-pool-adds-a-strided-array-in-another-order.md) | wrong answer | 3 | fixed |
 | [A pool compiles a function of Numba with other values than the client did](a-pool-compiles-a-function-with-other-values.md) | wrong answer | 3 | fixed |
-| [A pool computes afresh what the client has in a cache](a-pool-computes-what-the-client-has-cached.md) | wrong answer | 3 | fixed |
 | [A pool copies a value that a callback compares by its identity](a-pool-copies-a-value-that-is-compared-by-identity.md) | wrong answer | 3 | fixed |
 | [A pool drops an attribute that the script has set on a DataFrame](a-pool-drops-an-attribute-of-a-table.md) | wrong answer | 3 | fixed |
 | [A pool misses a setting that is read indirectly, if its module also holds other state](a-pool-misses-a-setting-beside-a-large-table.md) | wrong answer | 3 | fixed |
@@ -579,6 +590,8 @@ Of 1003 bugs, 985 are fixed and 18 are open.
 | [A resumed script's own code reads ahead in a record that it has extended](a-resumed-script-reads-ahead-in-a-record-of-compute.md) | wrong answer | 2 | open |
 | [SIGTERM to every process loses the work since the last commit if callbacks run programs](sigterm-to-every-process-loses-work-if-callbacks-run-programs.md) | broken promise | 2 | open |
 | [On separate machines, a script cannot be resumed if a job has written what it read from a record between two appends](a-job-that-writes-between-two-appends-is-not-resumed.md) | broken promise | 4 | open |
+| [A machine that is paused inside `compute(append_dim=)` quits, with false advice](a-machine-that-is-paused-inside-an-append-quits.md) | broken promise | 4 | open |
+| [A script whose appends draw one map cannot be resumed once that is deleted](a-deleted-map-bars-the-resume-of-a-script-of-appends.md) | broken promise | 5 | open |
 | [A stalled writer of a dropped start replaced the output](a-stalled-writer-of-a-dropped-start-replaces-the-output.md) | wrong answer | 1 | fixed |
 | [The resume that nodes advised ran a program's first job on the commit of its second](advised-resume-of-a-later-job-runs-the-first-on-its-commit.md) | wrong answer | 1 | fixed |
 | [A new run was given the results in an earlier run's `--jobs-dir`](an-old-jobs-dir-feeds-a-new-run.md) | wrong answer | 1 | fixed |
@@ -606,6 +619,7 @@ Of 1003 bugs, 985 are fixed and 18 are open.
 | [Under Slurm, a resume lost what `finish` had printed](slurm-resume-exits-0-without-the-printed-answer.md) | wrong answer | 1 | fixed |
 | [A script's census with a map failed on a machine that followed](a-census-with-a-map-fails-on-the-following-machine.md) | crash | 2 | fixed |
 | [On separate machines, work on an edited output passed for work on the one that was written again](a-commit-of-an-edited-output-passes-for-one-of-the-new.md) | wrong answer | 2 | fixed |
+| [A loop of appends to a folder of Parquet fails on separate machines](a-loop-of-appends-to-parquet-fails-on-nodes.md) | broken promise | 2 | fixed |
 | [A program with a new `--jobs-dir` waited for ever on a ledger that had been used](a-new-jobs-dir-on-a-used-ledger-hangs.md) | hang | 2 | fixed |
 | [On local machines, an output that was removed stranded a reader that had been stopped or killed](a-removed-store-strands-its-stopped-reader.md) | lost data | 2 | fixed |
 | [A requeued batch script fails at one of its calls](a-requeued-script-fails-at-one-of-its-calls.md) | broken promise | 2 | fixed |
@@ -729,6 +743,8 @@ Of 1003 bugs, 985 are fixed and 18 are open.
 | [After two calls on two threads, no signal stopped the script](two-calls-at-once-leave-the-script-deaf.md) | hang | 3 | fixed |
 | [Two machines that stalled in turn both finished a script's end](two-leaders-that-stall-in-turn-both-finish.md) | broken promise | 3 | fixed |
 | [After an upgrade, `blockwork node` waited for ever for a healthy ledger](upgraded-node-waits-for-ever-for-its-ledger.md) | hang | 3 | fixed |
+| [A finished append is taken for the same call further on](a-finished-append-is-taken-for-a-later-idle-one.md) | broken promise | 4 | fixed |
+| [A new machine is told to resume a store that holds no job](a-new-machine-is-told-to-resume-a-store-that-holds-no-job.md) | broken promise | 4 | fixed |
 | [A script whose appends draw a map cannot be resumed](a-script-whose-appends-draw-a-map-is-not-resumed.md) | broken promise | 4 | fixed |
 
 ## No other account, and no input file, runs code as the user
@@ -772,6 +788,8 @@ Of 1003 bugs, 985 are fixed and 18 are open.
 | [A standby that is paused for a moment loses the coordinator's role to the next in line](a-paused-standby-loses-the-role-to-the-next-in-line.md) | broken promise | 3 | open |
 | [A damaged register is taken for a ledger that does not answer](a-damaged-register-is-waited-for.md) | broken promise | 4 | open |
 | [A job still says "paused" while it restores blocks from a machine on probation](a-job-says-paused-while-it-restores-from-a-machine-on-probation.md) | lesser fault | 4 | open |
+| [A machine that stays bad fails the job if the disks of all others stay full](a-machine-that-stays-bad-fails-a-job-whose-other-disks-stay-full.md) | broken promise | 4 | open |
+| [Over a slow link, the parts of Parquet are sent several times, and the job may fail](slow-parts-of-parquet-are-sent-several-times.md) | broken promise | 4 | open |
 | [A network that dropped large packets was never noticed](black-hole-between-replica-partners-is-never-noticed.md) | hang | 1 | fixed |
 | [A coordinator that could not write the ledger was never replaced](coordinator-that-cannot-write-the-ledger-is-never-replaced.md) | hang | 1 | fixed |
 | [On Debian, `--listen $(hostname)` left the job on one machine](debians-host-name-leaves-the-job-on-one-machine.md) | broken promise | 1 | fixed |
@@ -795,6 +813,7 @@ Of 1003 bugs, 985 are fixed and 18 are open.
 | [More than 32 slow blocks were killed again and again](many-slow-blocks-are-killed-again-and-again.md) | hang | 2 | fixed |
 | [One flipped bit, or one lost reset, hung the job](one-flipped-bit-hangs-the-job.md) | hang | 2 | fixed |
 | [A pause for the output never ended, though all but the coordinator reached it](pause-for-output-is-never-ended-by-a-takeover.md) | hang | 2 | fixed |
+| [A sliding job hangs if a brief silence fills a machine with reserves](reserves-that-fill-a-machine-hang-a-sliding-job.md) | hang | 2 | fixed |
 | [SIGTERM set a job back to its last commit, and the job said that it had saved](sigterm-sets-a-job-back-and-says-that-it-saved.md) | broken promise | 2 | fixed |
 | [With a slow ledger, a machine that was cut off took over again and again](slow-ledger-lets-a-cut-off-machine-take-over-for-ever.md) | hang | 2 | fixed |
 | [A slow object store stopped the job for good](slow-object-store-stops-the-job-for-good.md) | hang | 2 | fixed |
@@ -808,6 +827,7 @@ Of 1003 bugs, 985 are fixed and 18 are open.
 | [A job inside a callback never ended](a-call-of-the-library-in-a-callback-never-ends.md) | hang | 3 | fixed |
 | [A call that is sent while all of a pool's machines are stalled fails](a-call-that-is-sent-during-a-stall-of-the-pool-fails.md) | broken promise | 3 | fixed |
 | [A probe that is collected as garbage makes a sound disk look failed](a-collected-probe-makes-a-sound-disk-look-failed.md) | broken promise | 3 | fixed |
+| [A distant machine never joined a job whose record changed often](a-distant-machine-never-joins-a-busy-job.md) | broken promise | 3 | fixed |
 | [A holder that failed at once, and was started again and again, kept the sound one from publishing](a-holder-that-keeps-failing-starves-the-sound-one.md) | hang | 3 | fixed |
 | [A holder with an empty disk drew the role to its side, again and again](a-holder-with-an-empty-disk-draws-the-role-to-its-side.md) | hang | 3 | fixed |
 | [A job alternates between a machine that hangs and one that is full](a-job-alternates-between-a-hanging-machine-and-a-full-one.md) | failed check | 3 | fixed |
@@ -880,6 +900,7 @@ Of 1003 bugs, 985 are fixed and 18 are open.
 | [A job may still say that it waits for room after it has gone on](a-pause-for-room-outlasts-a-commit.md) | failed check | 4 | fixed |
 | [A repair whose answer was lost waits out a congestion that has ended](a-repair-waits-out-a-congestion-that-has-ended.md) | failed check | 4 | fixed |
 | [`blockwork restart` said that the job would load its input, and went to the lasting copy](a-restart-names-the-input-but-goes-to-the-copy.md) | wrong message | 4 | fixed |
+| [A job whose result no store took may wait long before it tries one that has room](a-result-waits-long-for-a-disk-that-has-room.md) | lesser fault | 4 | fixed |
 | [A job asked for a second machine while two new ones waited to be admitted](a-second-machine-is-asked-for-while-two-are-there.md) | wrong message | 4 | fixed |
 | [A job asked for a second machine while that machine sat out its probation](a-start-waits-out-the-probation-of-its-second-machine.md) | broken promise | 4 | fixed |
 | [While a job is paused, one long outage of a disk is counted several times](one-outage-of-a-disk-counts-several-times-in-a-pause.md) | lesser fault | 4 | fixed |
@@ -890,6 +911,7 @@ Of 1003 bugs, 985 are fixed and 18 are open.
 | --- | --- | --- | --- |
 | [`groupby_bins` fails on a block of `apply` whose values all lie beyond the bins](groupby-bins-fails-on-a-block-beyond-the-bins.md) | broken promise | 3 | open |
 | [HDF5 crashes if a NetCDF file with text is opened beside a lazy result](hdf5-crashes-if-a-file-with-text-is-opened-twice.md) | crash | 3 | open |
+| [`Job.label` of an array in the state takes the north fold of another variable](label-by-name-takes-the-fold-of-another-variable.md) | wrong answer | 4 | open |
 | [`combine=operator.add` kept only the years that all blocks had](a-combining-function-drops-labels.md) | wrong answer | 1 | fixed |
 | [A step of Dask that was named `transpose` was left out](a-dask-step-named-transpose-is-skipped.md) | wrong answer | 1 | fixed |
 | [A death changes the last digits of sums over an array whose axes were moved](a-death-changes-the-bits-of-a-transposed-state.md) | wrong answer | 1 | fixed |
@@ -984,6 +1006,7 @@ Of 1003 bugs, 985 are fixed and 18 are open.
 | [A sorted tile was misplaced if its dates fell between whole seconds](a-sorted-tile-with-dates-between-seconds-is-misplaced.md) | wrong answer | 3 | fixed |
 | [Staggered fields were refused if their maps had an axis of time among the last two](a-staggered-section-is-refused.md) | broken promise | 3 | fixed |
 | [A task of Dask that changes a large array, or one that its function holds, is applied again](a-task-that-changes-a-large-or-hidden-array-is-applied-again.md) | wrong answer | 3 | fixed |
+| [A variable that a callback takes from a container gets the north fold of another](a-variable-in-a-container-gets-the-fold-of-another.md) | wrong answer | 3 | fixed |
 | [Blocks shared the script's array if numba or ctypes had made a view of it](a-view-from-numba-is-shared.md) | wrong answer | 3 | fixed |
 | [In a model's calendar, `advect` ignored the time zone of `start` and `end`](advect-ignores-a-time-zone.md) | wrong answer | 3 | fixed |
 | [`advect` moved particles whose positions were masked](advect-moves-masked-particles.md) | wrong answer | 3 | fixed |
@@ -1045,12 +1068,13 @@ Of 1003 bugs, 985 are fixed and 18 are open.
 
 | bug | kind | rank | state |
 | --- | --- | --- | --- |
+| [What each worker keeps for itself can take a machine beyond its `--memory`](what-each-worker-keeps-for-itself-can-exceed-the-memory.md) | broken promise | 3 | open |
 | [A change of the record has no line in the log if its answer was lost and another followed at once](a-change-of-the-record-may-have-no-line-in-the-log.md) | lesser fault | 4 | open |
 | [The report showed a hung machine as busy](report-shows-a-hung-machine-as-busy.md) | broken promise | 1 | fixed |
 | [A sliding job took 800 MB under `--memory 300M`](a-sliding-job-ignores-its-memory-limit.md) | broken promise | 2 | fixed |
 | [A sliding job kept whole windows that it had dropped, and ran more at a time than fitted](a-small-seam-keeps-its-whole-window.md) | broken promise | 2 | fixed |
 | [Messages and the values of a scan took a machine to several times its `--memory`](messages-take-a-machine-beyond-its-memory.md) | broken promise | 2 | fixed |
 | [`make test` starves its own timed tests on a crowded host](compilers-starve-the-timed-tests.md) | broken promise | 3 | fixed |
+| [Readers of remote input could take a machine beyond its `--memory`](remote-readers-take-a-machine-beyond-its-memory.md) | broken promise | 3 | fixed |
 | [`--map` took a census beyond its `--memory`](the-map-takes-a-census-beyond-its-memory.md) | lesser fault | 3 | fixed |
-| [What each worker keeps for itself could take a machine beyond its `--memory`](what-each-worker-keeps-for-itself-can-exceed-the-memory.md) | broken promise | 3 | fixed |
 | [A seed with outputs ran differently under another compiler](a-seed-runs-differently-under-another-compiler.md) | failed check | 5 | fixed |

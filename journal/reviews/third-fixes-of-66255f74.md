@@ -1,0 +1,1 @@
+# The third fixes of 66255f74
