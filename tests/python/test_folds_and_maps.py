@@ -169,8 +169,11 @@ def test_nor_does_one_that_label_is_given_by_its_name():
     t, u = arctic("mom")[0], arctic("mom", "u")[0].rename(x="xq").reset_coords(drop=True)
     job = bw.Job.like(t, ghost=1, periodic="x")
     job.load(lambda block: dict(t=block.read(t), u=block.read(u)))
-    with pytest.raises(bw.BadInput):
+    try:
         job.label("u", above=0)
+    except bw.BadInput:
+        return
+    raise AssertionError("u was given the fold of t")
 
 
 def test_the_coordinates_of_a_block_go_on_too():
