@@ -4,7 +4,7 @@ Group: input. Kind: broken promise. Rank: 3. State: open.
 
 **Found by.** Mending [the same refusal of files](a-new-file-is-refused-as-replaced.md). It breaks promise 208.
 
-**How it showed.** `bw.compute(xr.open_zarr(url).sst.resample(time="MS").mean())` is refused: "nothing shows whether" the store was replaced. So is a new classic NetCDF file, or one that xarray has closed. After `dt.floor` or `reindex`, the message even says that it was replaced. It also does so for a mean over time after `ds["time"] = ds.time.dt.floor("D")`, which 66255f74 computed. That is the cost of [refusing a store that has moved on](a-replaced-store-passes-once-time-is-reduced-away.md).
+**How it showed.** `bw.compute(xr.open_zarr(url).sst.resample(time="MS").mean())` is refused: "nothing shows whether" the store was replaced. So is a new classic NetCDF file, or one that xarray has closed. After `dt.floor` or `reindex`, the message even says that it was replaced. It also does so for a mean over time after `ds["time"] = ds.time.dt.floor("D")`, which 66255f74 computed. That is the cost of [refusing a store that has moved on](a-replaced-store-passes-once-time-is-reduced-away.md). Likewise, since [a forecast's other dates are compared](a-forecast-with-steps-gets-the-old-dates.md), one is refused whose `valid_time.values` the script has changed in place.
 
 **Cause.** Such an array is the same object whether or not a forecast has replaced its store since the opening, and xarray keeps no time of that.
 

@@ -11,6 +11,7 @@ import pytest
 import xarray as xr
 import zarr
 from changing_input import in_a_folder_of_its_own  # noqa: F401
+from refusals import must_not_raise
 
 import blockwork as bw
 from blockwork._reading import _age, _stored_labels
@@ -150,3 +151,14 @@ def test_cached_dates_are_compared_if_only_they_are_newer_than_the_script(monkey
     zarr.open_array("run.zarr/valid_time", mode="r+")[:] += 1
     with pytest.raises(bw.BadInput, match="was replaced.*valid_time"):
         bw.compute(run.u, processes=1)
+
+
+@pytest.mark.parametrize("is_copied", [
+    True, pytest.param(False, marks=pytest.mark.known_issue("a-new-store-with-dates-of-the-scripts-own-is-refused"))])
+def test_the_script_may_shift_cached_dates_in_place(is_copied):
+    run_of("2021-01-04").to_zarr("run.zarr")
+    (run := xr.open_dataset("run.zarr")).valid_time.values
+    local = run.copy(deep=True) if is_copied else run
+    local.valid_time.values[:] += np.timedelta64(1, "h")
+    with must_not_raise("was replaced"):
+        xr.testing.assert_equal(bw.compute(local.u, processes=1), local.u)

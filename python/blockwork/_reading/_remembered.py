@@ -107,13 +107,19 @@ class _Comparison:
     def _check_other_dates(self, array: Any) -> None:
         """Such as the `valid_time` of a forecast's steps, which xarray caches once the script has looked at them."""
         young = set(map(id, _leaves(array.variable._data))) & self._young.keys()
+        proved, refuted = set[tuple[int, str]](), set[tuple[int, str]]()
         for ours, carriers in self._cached_dates if young else ():
             leaves = [leaf for one in carriers for leaf in _leaves(one.variable._data)]
-            at_odds = [one for one in leaves if id(one) in young and self._are_stored_as(ours, one, ours.name) is False]
+            found = {(id(leaf), ours.name): self._are_stored_as(ours, leaf, ours.name)
+                     for leaf in leaves if id(leaf) in young}
+            proved.update(filter(found.get, found))
             # The script may have renamed them, or taken them from another file.
             names = {ours.name}.union(*(str(one.encoding.get("coordinates", "")).split() for one in carriers))
-            if at_odds and not any(self._are_stored_as(ours, leaf, name) for leaf in leaves for name in names):
-                raise _replaced(self._young[id(at_odds[0])], ours.name)
+            if (at_odds := [key for key in found if found[key] is False]) and not any(
+                    self._are_stored_as(ours, leaf, name) for leaf in leaves for name in names):
+                refuted.update(at_odds)
+        for number, name in refuted - proved:
+            raise _replaced(self._young[number], name)
 
     def _are_stored_as(self, ours: Any, leaf: Any, name: str) -> bool | None:
         """None unless these dates may have been read from all of the variable of that name."""
