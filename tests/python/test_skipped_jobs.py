@@ -39,6 +39,7 @@ SCRIPTS = {
                                 "    one.append(one)\n    model(one[0])",
     "no loop": "if first == 1:\n    model(1)\nmodel(2)\nmodel(3)",
 }
+TAKEN_FOR_ANOTHER = pytest.mark.known_issue("a-resume-takes-a-job-of-some-loops-for-another")
 
 
 def check_resume(script, last, options=("--dir", "job1")):
@@ -53,11 +54,31 @@ def test_each_job_gets_its_own_result_and_is_computed_once(row, last):
 
 
 @pytest.mark.parametrize("loop", [
+    "left = dict.fromkeys(left)\nwhile left:\n    model(min(left))\n    del left[min(left)]",
+    "left = list(left)\nwhile left:\n    model(left.pop(0))",
+    "left = list(left)\nwhile left:\n    member = left.pop(0)\n    model(member)",
     "left = dict.fromkeys(left)\nwhile left:\n    del left[member := min(left)]\n    model(member)",
     "count = len(left)\nwhile count > 0:\n    model(left[-count])\n    count -= 1"])
 def test_no_results_are_shifted_if_the_last_job_is_dropped(loop):
     fail_here(MODEL.replace("LAST", "3") + "left = range(1, 5 - first)\n" + loop, "--dir", "job")
     assert blockwork("resume job --unchanged").stdout == "12"
+
+
+@pytest.mark.parametrize("body", [
+    "model(left.pop(0))", "member = left.pop(0); model(member)",
+    pytest.param("member, *left = left; model(member)", marks=TAKEN_FOR_ANOTHER)])
+def test_a_job_of_a_while_loop_is_known_although_an_earlier_one_is_skipped(body):
+    check_resume(f"left = list(range(first, 4))\nwhile left:\n    {body}", 3)
+
+
+@pytest.mark.parametrize("table, note, member", [
+    ("pandas.DataFrame", ".loc[at, 'began'] = pandas.Timestamp.now()", ".member[at]"),
+    ("list", "[at]['began'] = time.perf_counter()", "[at]['member']"),
+    pytest.param("pandas.DataFrame", ".loc[at, 'attempts'] = first", ".member[at]", marks=TAKEN_FOR_ANOTHER)])
+def test_a_start_that_is_noted_in_a_row_makes_no_job_another(table, note, member):
+    fail_here(MODEL.replace("LAST", "2") + f"import pandas, time\nruns = {table}([dict(member=1), dict(member=2)])\n"
+              f"for at in range(len(runs)):\n    runs{note}\n    model(int(runs{member}))", "--dir", "job")
+    assert (blockwork("resume job --unchanged").stdout, Path("computed").read_text()) == ("12", "12")
 
 
 def test_timings_among_the_arguments_make_no_job_another():
@@ -72,6 +93,17 @@ def test_so_it_is_if_the_code_names_a_directory_for_each():
 @pytest.mark.known_issue("jobs-with-one-fingerprint-are-confused-if-one-is-skipped")
 def test_so_does_one_whose_loop_does_not_show_its_turn():
     check_resume("def is_left():\n    return first < 4\nwhile is_left():\n    model(first)\n    first += 1", 1)
+
+
+@pytest.mark.known_issue("jobs-with-one-fingerprint-are-confused-if-one-is-skipped")
+@pytest.mark.parametrize("loop", [
+    "count = len(left)\nfor at in range(count):\n    model(left[at])",
+    "left = left[:, None]\nfor at in range(len(left)):\n    model(left[at, 0])",
+    "while len(left):\n    model(left[0])\n    left = left[1:]",
+    "min(left, key=lambda member: model(member) or 0)",
+    "list(map(lambda given: model(int(given['kappa'])), [dict(kappa=float(one)) for one in left]))"])
+def test_so_do_those_of_other_plain_loops(loop):
+    check_resume("import numpy\nleft = numpy.arange(first, 4)\n" + loop, 1)
 
 
 def test_a_commit_from_another_line_is_used_only_on_the_word(tmp_path):

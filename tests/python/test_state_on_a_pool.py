@@ -1,12 +1,13 @@
 """A pool has what the client's modules and compiled functions hold, or it refuses the job."""
 
+import concurrent.futures
 import os
 import subprocess
 import sys
 import textwrap
 
 import pytest
-from harness import TIMEOUT_SECONDS
+from harness import TIMEOUT_SECONDS, wait_until
 from pools import start_pool
 from test_one_answer import pool  # noqa: F401
 
@@ -67,6 +68,15 @@ SENT = {
         locks = []
         def density(base=2, locks=locks): return base
     """, "import threading\nsea.locks.append(threading.Lock())\nshow(hidden)", "2"),
+    "a default of stdout, while that is redirected": ("""
+        import sys
+        def density(out=sys.stdout): return out.write("")
+    """, """
+        import contextlib, io
+        with contextlib.redirect_stdout(io.StringIO()) as said:
+            show(hidden)
+        print(said.getvalue())
+    """, "0"),
     "a choice of function": ("def density(): return 1\ndef other(): return 2",
                              "sea.density = sea.other\nshow(hidden)\nsea.density = lambda: 3\nshow(hidden)", "2 3"),
     "an object and its class": ("""
@@ -111,11 +121,24 @@ SENT = {
         kernel(2.)
         show(lambda: kernel(2.))
     """, "4.0"),
+    "a compiled helper of an inlined caller": ("", """
+        import numba
+        base = 8.
+        helper = numba.njit(lambda depth: base / depth)
+        kernel = numba.njit(forceinline=True)(lambda depth: helper(depth))
+        kernel(2.)
+        show(lambda: kernel(2.))
+    """, "4.0"),
     "a set that Dask passes, and that is only counted": ("", """
         import dask.array
         lazy = dask.array.ones(1).map_blocks(lambda one, among: one * len({"a", "z"} & among), set("abc"), dtype="f8")
         show(lambda: lazy.compute(scheduler="sync")[0])
     """, "1.0"),
+    "an unused set among the settings that Dask passes": ("", """
+        import dask.array
+        lazy = dask.array.ones(1).map_blocks(lambda one, given: one * given["k"], dict(k=2, a=set("abc")), dtype="f8")
+        show(lambda: lazy.compute(scheduler="sync")[0])
+    """, "2.0"),
     "a cache of handles": ("", """
         import threading
         lock = functools.cache(lambda: threading.Lock())
@@ -160,6 +183,17 @@ SENT = {
 # The module, the script, what that prints on a pool, and a part of the refusal that follows.
 REFUSED = {
     "a handle": (HANDLE, "sea.density()\nshow(hidden)", "", "`sea.handle`"),
+    "a handle beside a setting": (HANDLE, "sea.density()\nsea.BASE = 1025\nshow(hidden)", "", "`sea.handle`"),
+    **{f"a handle under `except {kind}`": (HANDLE, f"""
+        def load():
+            try: return hidden()
+            except {kind}: return np.nan
+        load()
+        show(load)
+    """, "", "`sea.handle`") for kind in ("ValueError", "BaseException")},
+    "a set among the settings, from which another is made": (
+        "", "given = dict(k={'z'}, a=set('abcdefghijklmnop'), b=1)\nshow(lambda: list(given['a'] | given['k']))", "",
+        "`given[]`"),
     "a handle in a default, which a flag guards": ("""
         import flags, threading
         def density(handles=[]):
@@ -199,6 +233,29 @@ REFUSED = {
     """, "1.0", "Numba has compiled"),
 }
 
+# As `SENT`, but a pool gets these wrong.
+CACHED = {
+    "settings": ("@functools.cache\ndef settings(): return {'base': 1}\ndef density(): return settings()['base']",
+                 "sea.settings()['base'] = 2\nshow(sea.density)", "2"),
+    "a generator": ("@functools.cache\ndef rng(): return np.random.default_rng(1)", """
+        sea.rng()
+        show(lambda: sea.rng().random() < 1)
+        print(sea.rng().random() == np.random.default_rng(1).random())
+    """, "True False"),
+    "a result from before a change": ("", """
+        gain, times = 1, functools.cache(lambda count: gain * count)
+        times(2)
+        gain = 100
+        show(lambda: times(2) + times(7))
+    """, "702"),
+    "a set-up that converts a table": ("""
+        depths = np.array([100., 200.])
+        @functools.cache
+        def set_up(): depths[:] /= 100
+        def density(): return set_up() or depths.sum()
+    """, "sea.density()\nshow(hidden)", "3.0"),
+}
+
 
 def run(folder, module, script, *options):
     (folder / "sea.py").write_text("import functools, numpy as np\n" + textwrap.dedent(module))
@@ -232,11 +289,87 @@ def test_a_value_is_sent_although_only_some_machines_lack_it(jobs, monkeypatch):
     assert done.returncode == 0, done.stderr
 
 
+@pytest.mark.parametrize("others", ["join later", "import slowly"])
+def test_later_machines_take_a_job_over_although_an_unused_value_differs(jobs, monkeypatch, others):
+    def start_others():
+        with monkeypatch.context() as patch:
+            patch.setenv("SEA_SITE", "another")
+            start_pool(jobs, 2)
+
+    first = [start_pool(jobs, 1), start_pool(jobs, 1)]
+    if others == "import slowly":
+        start_others()
+    module = """
+        import os, time, types
+        site = types.SimpleNamespace(name=os.getenv("SEA_SITE"))
+        while site.name and not os.path.exists("reached"): time.sleep(0.02)
+        def density(): return 1
+    """
+    script = """
+        import os, time
+        def count(state):
+            time.sleep(0.02)
+            state[0] += 1
+            if state[0] > 12: open("reached", "w").close()
+            if os.getenv("SEA_SITE"): open("joined", "w").close()
+            return not os.path.exists("go")
+        job = bw.Job(blocks=4)
+        job.self_contained()
+        job.load(lambda: print(end="x", file=open("loads", "a"), flush=True) or [hidden()])
+        with job.repeat_while(lambda now: now.get(is_held)):
+            is_held = job.merge(count, max)
+        job.run(commit=2)
+    """
+    with concurrent.futures.ThreadPoolExecutor() as threads:
+        call = threads.submit(run, jobs.folder, module, script, "--pool", first[0].dir)
+        try:
+            wait_until((jobs.folder / "reached").exists, "the job")
+            if others == "join later":
+                start_others()
+            wait_until((jobs.folder / "joined").exists, "a later machine to work")
+            for one in first:
+                one.process.terminate()
+            for one in first:
+                one.process.wait(TIMEOUT_SECONDS)
+        finally:
+            (jobs.folder / "go").touch()
+    assert (call.result().returncode, (jobs.folder / "loads").read_text()) == (0, "xxxx"), call.result().stderr
+
+
 @pytest.mark.known_issue("a-pool-computes-what-the-client-has-cached")
-def test_a_pool_has_a_cached_result_that_the_script_has_changed(tmp_path, pool):  # noqa: F811
-    module = "@functools.cache\ndef settings(): return {'base': 1}\ndef density(): return settings()['base']"
-    done = run(tmp_path, module, "sea.settings()['base'] = 2\nshow(sea.density)", "--pool", pool)
-    assert (done.returncode, done.stdout) in [(0, "2\n"), (2, "")]
+@pytest.mark.parametrize("row", CACHED)
+def test_a_pool_has_a_cached_result_that_the_script_has_changed(tmp_path, pool, row):  # noqa: F811
+    module, script, right = CACHED[row]
+    done = run(tmp_path, module, script, "--pool", pool)
+    assert (done.returncode, done.stdout.split()) in [(0, right.split()), (2, [])]
+
+
+@pytest.mark.known_issue("a-set-in-a-wrapped-task-has-another-order-on-a-pool")
+@pytest.mark.parametrize("lazy", [
+    "ones.map_blocks(lambda one, among, block_info=None: walk(one, among), names, dtype='f8')",
+    "dask.optimize((ones * 1).map_blocks(walk, names, dtype='f8'))[0]"])
+def test_a_set_in_a_wrapped_task_has_the_clients_order(tmp_path, pool, lazy):  # noqa: F811
+    done = run(tmp_path, "", f"""
+        import dask.array, zlib
+        def walk(one, among): return one * zlib.crc32("".join(among).encode())
+        names, ones = set("abcdefghijklmnop"), dask.array.ones(1)
+        lazy = {lazy}
+        right = lazy.compute(scheduler="sync")[0]
+        show(lambda: lazy.compute(scheduler="sync")[0] == right)
+    """, "--pool", pool)
+    assert (done.returncode, done.stdout) in [(0, "True\n"), (2, "")]
+
+
+@pytest.mark.known_issue("a-pool-refuses-a-helper-that-was-compiled-for-another-caller")
+def test_a_helper_that_was_compiled_for_another_caller_is_sent(tmp_path, pool):  # noqa: F811
+    done = run(tmp_path, "", """
+        import numba
+        base = 3.
+        helper = numba.njit(lambda depth: depth / base)
+        numba.njit(fastmath={"arcp"})(lambda depth: helper(depth))(3.)
+        show(lambda: helper(3.))
+    """, "--pool", pool)
+    assert done.stdout == "1.0\n", done.stderr
 
 
 @pytest.mark.known_issue("a-pool-aligns-a-field-of-a-packed-record")

@@ -65,15 +65,35 @@ def _countdown_or_members(value: Any, frame: FrameType) -> Any:
     return [value, len(_launched)] if type(value) is int else _count_or_members(value, frame)
 
 
+def _members_and_taken(variable: str, function: str, value: Any, frame: FrameType) -> Any:
+    """The member that was taken is in that variable, or else it is the first argument of that function."""
+    taken = _variable(frame, variable)
+    for called in _frames_of_analyst():
+        if called.f_back is frame and called.f_code.co_name == function and called.f_code.co_argcount:
+            taken = _variable(called, called.f_code.co_varnames[0])
+    if type(value) in (list, collections.deque) and issubclass(type(taken), (*_NAMES, float)):
+        return [list(value), [taken]]
+    return _count_or_members(value, frame)
+
+
+def _without_start_times(item: Any) -> Any:
+    def is_start(one: Any) -> bool:
+        is_of_pandas = type(one).__name__ == "Timestamp" and issubclass(type(one), datetime.datetime)
+        return _is_start_time(one.to_pydatetime(warn=False) if is_of_pandas else one)
+
+    return {key: one for key, one in item.items() if not is_start(one)} if type(item) is dict else item
+
+
 def _item(index: str, values: Any, frame: FrameType) -> Any:
     kind: Any = type(values)
     if type(at := _variable(frame, index)) is not int or at < 0:
         return None
     if "pandas.DataFrame" in _kinds(kind):
-        return values.iloc[at:at + 1].to_numpy().tolist()
+        return [list(_without_start_times(dict(enumerate(row))).values())
+                for row in values.iloc[at:at + 1].to_numpy().tolist()]
     is_list = kind in (list, tuple, range, str, dict, collections.deque) or (
         _kinds(kind) & {"numpy.ndarray", "pandas.Index", "pandas.Series"} and values.ndim == 1)
-    return list(itertools.islice(values, at, at + 1)) if is_list else None
+    return list(map(_without_start_times, itertools.islice(values, at, at + 1))) if is_list else None
 
 
 def _variables_of_for(loop: ast.For | ast.comprehension) -> dict[str, Rule]:
@@ -96,6 +116,11 @@ def _variables_of_while(loop: ast.While) -> dict[str, Rule]:
     counts_down = isinstance(loop.test, ast.Name) or re.fullmatch(r"\w+ (>|>=|!=) [01]", ast.unparse(loop.test))
     variables: dict[str, Rule] = dict.fromkeys(_names_in(loop.test),
                                                _countdown_or_members if counts_down else _count_or_members)
+    taking = re.match(r"(?:(\w+) = |(\w+)\()(\w+)\.pop(?:left)?\(0?\)(?:$|[,)])", ast.unparse(loop.body[0]))
+    if taking and taking[3] in variables and not any(
+            isinstance(one, ast.Name) and isinstance(one.ctx, ast.Store) and one.id == taking[1]
+            for later in loop.body[1:] for one in ast.walk(later)):
+        variables[taking[3]] = functools.partial(_members_and_taken, taking[1] or "", taking[2] or "")
     variables.update({one.target.id: _unless_time for one in ast.walk(loop.test) if isinstance(one, ast.NamedExpr)})
     return variables
 

@@ -69,8 +69,9 @@ def _place_in_call(steps: list[dis.Instruction], at: int, call: int) -> int:
 class _Uses:
     """What the analyst's functions do with a set, judged by the name under which they have it."""
 
-    def __init__(self, codes: set[types.CodeType]) -> None:
-        self._codes = codes
+    def __init__(self, codes: set[types.CodeType], tables: list[dict[Any, Any]]) -> None:
+        """`tables` are the dicts that hold a set."""
+        self._codes, self._tables = codes, tables
         self._known: dict[tuple[str, types.CodeType], _Use] = {}
 
     def of(self, name: str) -> _Use:
@@ -116,7 +117,9 @@ class _Uses:
     def _of_item(self, steps: list[dis.Instruction], at: int) -> _Use:
         outer = _taker_of(steps, at)
         if outer is not None and (steps[outer].opname == "BINARY_SUBSCR" or steps[outer].argrepr == "[]"):
-            return self._at(steps, outer)
+            key = steps[at + 1].argval if outer == at + 2 and steps[at + 1].opname == "LOAD_CONST" else None
+            found = [table[key] for table in self._tables if key in table] if type(key) is str else []
+            return _Use.BLIND if found and not any(map(_is_set, found)) else self._at(steps, outer)
         return _Use.BLIND if steps[at + 1].opname == "CONTAINS_OP" else _Use.WALKS
 
     def _at(self, steps: list[dis.Instruction], at: int, seen: _Use = _Use.WALKS) -> _Use:
@@ -280,7 +283,8 @@ class Orders:
         for one, holder in items:
             is_table = type(holder) in (dict, list, tuple)
             names[id(one)] |= {name and f"{name}[]" if is_table else "" for name in names[id(holder)] or {""}}
-        uses = _Uses({one.__code__ for one in found if _is_own_function(one) and not _is_generated(one.__code__)})
+        uses = _Uses({one.__code__ for one in found if _is_own_function(one) and not _is_generated(one.__code__)},
+                     [holder for _, holder in items if type(holder) is dict])
         self.sets: list[tuple[str, Any]] = []
         self._sources: dict[int, Any] = {}  # the sets from which others are made
         self._by_seed: list[tuple[str, Any]] = [("`hash` of a string", frozenset())] if id(hash) in names else []

@@ -8,7 +8,7 @@ import io
 import pickle
 import re
 import sys
-from collections.abc import Collection, Iterable, Mapping
+from collections.abc import Callable, Collection, Iterable, Mapping
 from typing import Any, cast
 
 import cloudpickle
@@ -304,7 +304,7 @@ class Fingerprint:
         (digest := _DigestOfThawed(self._left_out)).of(self._parts, steps)
         return digest.values_met()
 
-    def check(self, steps: Any) -> None:
+    def check(self, steps: Any, agree: Callable[[set[Place]], set[Place]]) -> None:
         """On a machine, which it first gives the imports, names, orders and settings that the client had."""
         for name in self.imports:
             importlib.import_module(name)
@@ -324,7 +324,7 @@ class Fingerprint:
                            "set a variable inside a module, pass its value to your function instead. If you have "
                            "changed an array since you gave it to a step, give the step a copy")
         if self._of_modules:
-            self._of_modules.apply(self._left_out)
+            self._of_modules.apply(self._left_out, agree)
         for function, variables in self._in_queries:
             function.__globals__.update(variables)
         here = Orders(self._roots, self._left_out).digests(_digest_of_thawed) if self._orders else {}

@@ -27,6 +27,9 @@ _PLAIN = {type(None), bool, int, float, complex, str, bytes, range, slice, pathl
           datetime.datetime, datetime.timedelta}
 _MAX_NUMBERS = 10_000  # More are data, which would be sent with every call.
 _ABSENT: Any = object()
+_CANNOT_BE_SENT = ("which this process has changed, and which cannot be sent to a pool. Reload that module, so that "
+                   "each machine makes its own, or run this job here, with pool=False")
+_IS_NOT_ASKED_FOR = "which has another value on some of the pool's machines. Pass its value to your function instead"
 
 
 class LacksState(BadInput):
@@ -40,16 +43,22 @@ class CannotLoad(BadInput):
     """A machine could not unpickle what it was sent."""
 
 
-class Unsent:
-    """Takes the place of a value that cannot be sent, so that only a job which uses it is refused."""
+class UsesUnsent(BaseException):
+    """It is no `Exception`, since a callback may turn those into NaN. The client gets a BadInput."""
 
-    def __init__(self, place: Place) -> None:
-        self._place = place
+
+class Unsent:
+    """Takes the place of a value that a machine lacks, so that only a job which uses it is refused."""
+
+    _note: pathlib.Path  # see `refusing_unsent`
+
+    def __init__(self, place: Place, why: str = _CANNOT_BE_SENT) -> None:
+        self._refusal = f"the job uses `{'.'.join(map(str, place))}`, {why}"
 
     def _refuse(self, *arguments: Any, **keywords: Any) -> NoReturn:
-        raise BadInput(f"the job uses `{'.'.join(map(str, self._place))}`, which this process has changed, and which "
-                       "cannot be sent to a pool. Reload that module, so that each machine makes its own, or run this "
-                       "job here, with pool=False")
+        with contextlib.suppress(OSError), open(self._note, "a", encoding="utf-8") as note:
+            note.write("" if note.tell() else f"{self._refusal}\n")
+        raise UsesUnsent(self._refusal)
 
     def __getattr__(self, name: str) -> NoReturn:
         raise AttributeError(name) if name.startswith("_") else self._refuse()
@@ -58,11 +67,29 @@ class Unsent:
     __eq__ = __format__ = __hash__ = __str__ = _refuse
 
 
+@contextlib.contextmanager
+def refusing_unsent(note: pathlib.Path) -> Iterator[None]:
+    """Raises BadInput if any process of the job has used an `Unsent`, even under a bare `except:`."""
+    Unsent._note = note
+    try:
+        yield
+    finally:
+        if note.exists() and (refusals := note.read_text(encoding="utf-8")):
+            raise BadInput(refusals.partition("\n")[0]) from None
+
+
 def _defaults_to_send(place: Place, value: Any, can_send: Callable[[Any], bool]) -> Any:
     """One that cannot be sent must not take the others with it."""
     if place[-1] == "__defaults__":
         return tuple(one if can_send(one) else Unsent(place) for one in value)
     return {name: one if can_send(one) else Unsent(place) for name, one in value.items()}
+
+
+def _not_asked_for(place: Place, own: Any) -> Any:
+    unsent = Unsent(place, _IS_NOT_ASKED_FOR)
+    if place[-1] == "__defaults__":
+        return (unsent,) * len(own) if type(own) is tuple else ()
+    return dict.fromkeys(own if type(own) is dict else (), unsent) if place[-1] == "__kwdefaults__" else unsent
 
 
 def _is_setting(value: Any) -> bool:
@@ -153,7 +180,9 @@ class _DigestOfState(Digest):
 
     def _hash(self, value: Any) -> str:
         """A notebook has streams of another kind."""
-        return "a stream" if value is sys.stdout or value is sys.stderr else super()._hash(value)
+        is_stream = type(value).__name__ == "OutStream" or any(
+            value is one for one in (sys.stdout, sys.stderr, sys.__stdout__, sys.__stderr__) if one is not None)
+        return "a stream" if is_stream else super()._hash(value)
 
     def _parts(self, value: Any) -> Iterable[Any]:
         if home := _home_of(value):
@@ -194,11 +223,12 @@ class ModuleState:
                 found[place] = own[place[:-1]]
         return found
 
-    def apply(self, left_out: Container[str]) -> None:
+    def apply(self, left_out: Container[str], agree: Callable[[set[Place]], set[Place]]) -> None:
         """On a machine, once it has imported the job's modules."""
         differences = self._differences()
-        if lacking := differences.keys() - self._values.keys() - self._unsent:
-            raise LacksState("the machines have asked for the state of your modules", lacking)
+        lacking = differences.keys() - self._values.keys() - self._unsent
+        if asked := agree(lacking):
+            raise LacksState("the machines have asked for the state of your modules", asked)
         sharing = _sharing_memory(one for _, _, one in _state()) if self._of_views else set()
         for place, (holder, own) in differences.items():
             if place in self._of_views and id(own) in sharing and _fits(self._values.get(place), own):
@@ -206,4 +236,4 @@ class ModuleState:
             elif place in self._values:
                 _assign(holder, place[-1], self._values[place])
             elif place[-1] not in left_out:
-                _assign(holder, place[-1], Unsent(place))
+                _assign(holder, place[-1], _not_asked_for(place, own) if place in lacking else Unsent(place))

@@ -15,7 +15,7 @@ from .._errors import BadInput, JobFailed
 from .._fingerprint import _identity
 from .._fingerprint._orders import Orders, arguments_in, own_functions
 from .._reading import _arrays_ahead
-from . import _asking, _notebook, _options
+from . import _notebook, _options
 from ._module_state import CannotLoad, LacksState
 
 Function = TypeVar("Function", bound=Callable[..., Any])
@@ -138,14 +138,8 @@ def send(options: Any, task: Callable[[Callable[[Any], None]], Any], is_self_con
     """
     asked: dict[Any, bool] = {}
     while True:  # Each turn settles more places.
-        payload, generators = _payload(task, job, is_self_contained, asked)
         try:
-            return _answer_to(options, payload, generators)
-        except JobFailed as failure:
-            is_cancelled = str(failure) == "another client has cancelled the job"
-            if not (is_cancelled and (places := _asking.asked_for(options.pool, payload))):
-                raise
-            asked |= dict.fromkeys(places, True)
+            return _answer_to(options, *_payload(task, job, is_self_contained, asked))
         except LacksState as answer:
             asked |= dict.fromkeys(answer.args[1], True)
         except CannotLoad:  # A value that the job never uses may be to blame, such as one from before a reload.
