@@ -26,7 +26,7 @@ A job's call site is the lines of the analyst's code from which it is launched, 
 The count of `enumerate` is left out, since it begins anew when a script lists only what is left to do. So are the random names of temporary folders, and what `leave_out_of_fingerprint` names.
 
 Under `map`, an executor or `while True` no loop has a variable, so the arguments of the called function stand in. Lists and objects among them are left out, and so are the floats in a dict, since they may hold the results and timings so far. A loop over `range(len(left))` also counts by its item.
-We first counted lists and dicts by their length. An independent review then dropped the last member, and each job got the next one's result. For the same reason, a countdown, or a list of what is left, matches only the job with the same number of launches before it.
+We first counted lists and dicts by their length. An independent review then dropped the last member, and each job got the next one's result. For the same reason, a countdown, or a list of what is left, matches only the job with the same number of launches before it. That [refused unchanged jobs](bugs/a-resume-takes-a-job-of-some-loops-for-another.md), so a loop that begins by popping a plain member counts that member instead.
 
 ## On separate machines
 

@@ -15,16 +15,28 @@ A pool's machines import the analyst's modules afresh. The digest refuses a job 
 | Send them only if they are all of a module's state | An import from `__future__` counted as state, and the table may be in another module |
 | Send everything with every call | A table that each machine loads at import anyway would travel each time, and so would the modules that the job does not use |
 
+## What we built, and undid
+
+The client sent a digest of every variable, and the small, plain values themselves. A machine compared those of the modules that it had imported. If it lacked a value that differed, it answered with the places, and the client sent the call again with them.
+All values travelled in one pickle, so two names for one list stayed that. The state included the attributes of classes, and the defaults and closures of functions, but [not the entries of a cache](bugs/a-pool-computes-what-the-client-has-cached.md).
+A value that could not be pickled or loaded, or had over 256 MB, was replaced by an object that refused the job when it was used.
+
+Independent checks found a new fault after each repair.
+
+| the fault | the repair | what that broke |
+| --- | --- | --- |
+| If only some machines lacked a value, the others went on without them, or waited for ever | A machine that asked also cancelled the job | A paused or later machine [made the job lose its commits](bugs/a-pool-sends-a-begun-job-anew.md) |
+| The copies of an array and its view were apart | They were filled in place | When the script picked another row of a table, the first row was overwritten |
+| A machine kept its own `None` for an unsent value, which may be an optional mask and no handle | It got the refusing object too | A callback under `except ValueError` swallowed the refusal, and answered NaN |
+| One default that could not be sent took the others with it | Each was replaced by itself | An unchanged lock beside a filled default failed the job, and so did `out=sys.stdout` under `redirect_stdout` |
+
+242ec798 has the last version. There the first machine decides, by a hard link, whether all ask or all begin, and no callback can swallow a refusal. It passed the cases that had lost commits. But it still overwrote the row, and it was a race whether a job that used a host's own value was refused.
+
 ## The choice
 
-The client sends a digest of every variable, and the small, plain values themselves. A machine compares those of the modules that it has imported. If it lacks a value that differs, it answers with the places, and the client sends the call again with them.
-A value may depend on the host, so that only some machines lack it. At first the others then went on without them, or waited for ever. So a machine that asks also cancels the job, unless it has joined the pool since that was sent.
-All values travel in one pickle, so two names for one list stay that. The state includes the attributes of classes, and the defaults and closures of functions. An array and its views are filled in place, since their copies would be apart. The entries of a cache [are not sent](bugs/a-pool-computes-what-the-client-has-cached.md).
+A module is sent its small, public settings only if they are all of its state, as in 5ae7892d. That misses only what a job reads indirectly, while the faults above also hit jobs that never used the value. `test_state_on_a_pool.py` keeps their cases for the next attempt.
 
-A value that cannot be pickled or loaded, or has over 256 MB, is replaced by an object that refuses the job when it is used. So an open log beside a changed setting refuses nothing.
-At first a machine kept its own `None` in place of such a value, on the guess that it is a handle which is opened when needed. An independent review showed that it may as well be an optional mask. So a job that reaches such a handle indirectly is refused, as one that names it always was, unless it is in `leave_out_of_fingerprint`.
-
-## What it costs
+## What sending all state cost
 
 These are single runs on a busy host, with a pool of two machines.
 

@@ -4,9 +4,10 @@ Group: identity. Kind: wrong answer. Rank: 3. State: open.
 
 **Found by.** An independent check of pools. It breaks promise 148.
 
-**How it showed.** A function under `functools.cache` returned settings, which the script then changed. Or a variable had changed since the result was cached. The client's host used the cached result, and the pool a new one.
+**How it showed.** A function under `functools.cache` returned settings, which the script then changed. Or a variable had changed since the result was cached. The client's host used the cached result, and the pool a new one. A cached generator of random numbers does not go on from job to job either.
+And a cached `set_up()` that converts a module's table in place runs again on the converted table, if the job reaches it only by `getattr`: a later check got 0.03 for 3, where 66255f74 was right.
 
-**Cause.** A machine begins with an empty cache.
+**Cause.** A machine begins with an empty cache, although it is sent the small settings that a cached function has changed.
 
 **Attempts.** d736f9e8 sent the entries, and put them into the machine's cache. An independent review got three new wrong answers from that, all from ordinary code, so we undid it.
 A cached `set_up()` never ran on the machines. A cached work array was parted from its view. And the keys of a cached method were unpickled before their class was whole.
@@ -14,4 +15,4 @@ Refusing every filled cache would refuse anyone who tries a function before send
 
 **To avoid it.** Pass settings as arguments, and call `cache_clear()` after changing what a cached function reads.
 
-**Test.** `test_state_on_a_pool.py::test_a_pool_has_a_cached_result_that_the_script_has_changed`, which is expected to fail.
+**Test.** `test_state_on_a_pool.py::test_a_pool_has_a_cached_result_that_the_script_has_changed`, whose four rows are expected to fail.

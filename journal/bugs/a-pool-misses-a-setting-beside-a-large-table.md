@@ -1,16 +1,16 @@
 # A pool misses a setting that is read indirectly, if its module also holds other state
 
-Group: identity. Kind: wrong answer. Rank: 3. State: fixed.
+Group: identity. Kind: wrong answer. Rank: 3. State: open.
 
 **Found by.** Mending [the same fault of plain modules](a-pool-misses-a-setting-that-is-read-by-getattr.md). Independent checks found the other forms. It breaks promise 148.
 
-**How it showed.** The script set a variable of its module, and the job reached it only by `getattr` or through an accessor of xarray. The pool used the default if that module also had a large array, or only a compiled pattern, an abstract class or an import from `__future__`.
-A flag was sent without its table if that lay in another module. And a list was replaced only under its public name, so a private alias or a default argument kept the old one.
+**How it showed.** The script sets a variable of its module, and the job reaches it only by `getattr` or through an accessor of xarray. The pool uses the default if the variable is private, large, a function or an object that is not plain. So it does if that module also has a large array, or only a compiled pattern, an abstract class or an import from `__future__`.
+A flag is sent without its table if that lies in another module. And a list is replaced only under its public name, so a private alias or a default argument keeps the old one.
 
-**Cause.** Only small, public settings were sent, and only for a module that seemed to have no other state.
+**Cause.** Only small, public settings are sent, and only for a module that seems to have no other state. The digest covers only what the code names.
 
-**Fix.** A machine is given [all that differs from its own import](../module-state.md).
+**Attempts.** We sent the settings alone, which gave a machine a flag without its table. Comparing them refused sound jobs. Then we gave a machine all that differed from its own import. That mended every form above, but it [lost commits](a-pool-sends-a-begun-job-anew.md) and made new wrong answers, so [we undid it](../module-state.md).
 
-**Test.** `test_one_answer.py::test_a_setting_beside_a_large_table_is_sent`, and `test_state_on_a_pool.py`.
+**To avoid it.** Pass the setting to the function as an argument.
 
-**Cost.** Each call of the analyst's code hashes the data in the analyst's modules, on both sides. If a value that is not small and plain differs, the call is sent a second time, with that value.
+**Test.** `test_one_answer.py::test_a_setting_beside_a_large_table_is_sent`, and the rows in `MISSED` of `test_state_on_a_pool.py`, which are expected to fail.

@@ -8,8 +8,9 @@ Group: identity. Kind: wrong answer. Rank: 3. State: fixed.
 
 **Cause.** The search for [sets whose order shows](../orders-of-sets.md) does not enter a library's objects.
 
-**Fix.** It takes the sets in xarray's attributes, and the arguments of those tasks that call a function of the analyst's.
+**Fix.** It takes the sets in xarray's attributes, and the arguments of those tasks that call a function of the analyst's. [Wrapped and fused tasks are still missed](a-set-in-a-wrapped-task-has-another-order-on-a-pool.md).
+At first that refused `cells * settings["k"]` if the dict also held a set, as an independent check found. An item under a literal key now counts only if it may be a set.
 
-**Test.** `test_one_answer.py`, the rows on attributes and on Dask.
+**Test.** `test_one_answer.py`, the rows on attributes and on Dask, and the rows on a set among the settings in `test_state_on_a_pool.py`.
 
 **Cost.** One pass over the tasks of a graph, if the job has a function of the analyst's. A resume of such a job may need `--any-order`.

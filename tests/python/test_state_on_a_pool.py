@@ -91,6 +91,32 @@ SENT = {
     """, "sea.water.kind, sea.Water.base = sea.Kind.SALT, 1000\nshow(hidden)", "1025"),
     "a setting beside a log": ("BASE, log = 1, None\ndensity = lambda: BASE",
                                "sea.BASE, sea.log = 2, open('log', 'w')\nshow(hidden)", "2"),
+    "a handle": (HANDLE, "sea.density()\nshow(hidden)", "1000"),
+    "a handle beside a setting": (HANDLE, "sea.density()\nsea.BASE = 1025\nshow(hidden)", "1025"),
+    "a handle in a callback that catches errors": (HANDLE, """
+        def load():
+            try: return hidden()
+            except ValueError: return np.nan
+        load()
+        show(load)
+    """, "1000"),
+    "a handle in a default, which a flag guards": ("""
+        import flags, threading
+        def density(handles=[]):
+            if not flags.is_loaded:
+                flags.is_loaded, handles[:] = True, [threading.Lock()]
+            return len(handles)
+    """, "sea.density()\nshow(hidden)", "1"),
+    "a lock beside a filled default": ("""
+        import threading
+        def density(memo={}, lock=threading.Lock()):
+            with lock: return memo.setdefault(1, 2)
+    """, "sea.density()\nshow(hidden)", "2"),
+    "a table of which another row is picked": ("""
+        table = np.array([[1], [2]])
+        row = table[0]
+        def density(): return table[0, 0]
+    """, "sea.row = sea.table[1]\nshow(sea.density)", "1"),
     "a handle whose module is reloaded": (
         HANDLE, "import importlib\nsea.density()\nimportlib.reload(sea)\nshow(hidden)", "1000"),
     "the type of a set": ("", "wanted = {1, 2}\nshow(lambda: type(wanted) is set and sum(list(wanted)))\n"
@@ -179,28 +205,16 @@ SENT = {
         show(lambda: len(table.query("a > @limit").query(below)))
     """, "2"),
 }
+MISSED = {"a list under other names", "a list that is a default", "a large table", "a private setting",
+          "a setting beside what is no data", "a flag whose table is in another module", "a choice of function",
+          "an object and its class", "a setting beside a log", "a handle in a default, which a flag guards"}
+IS_MISSED = pytest.mark.known_issue("a-pool-misses-a-setting-beside-a-large-table")
 
 # The module, the script, what that prints on a pool, and a part of the refusal that follows.
 REFUSED = {
-    "a handle": (HANDLE, "sea.density()\nshow(hidden)", "", "`sea.handle`"),
-    "a handle beside a setting": (HANDLE, "sea.density()\nsea.BASE = 1025\nshow(hidden)", "", "`sea.handle`"),
-    **{f"a handle under `except {kind}`": (HANDLE, f"""
-        def load():
-            try: return hidden()
-            except {kind}: return np.nan
-        load()
-        show(load)
-    """, "", "`sea.handle`") for kind in ("ValueError", "BaseException")},
     "a set among the settings, from which another is made": (
         "", "given = dict(k={'z'}, a=set('abcdefghijklmnop'), b=1)\nshow(lambda: list(given['a'] | given['k']))", "",
         "`given[]`"),
-    "a handle in a default, which a flag guards": ("""
-        import flags, threading
-        def density(handles=[]):
-            if not flags.is_loaded:
-                flags.is_loaded, handles[:] = True, [threading.Lock()]
-            return len(handles)
-    """, "sea.density()\nshow(hidden)", "", "`sea.density.__defaults__`"),
     "the type of a set that is walked": (
         "", "names = set('abcdefghijklmnop')\nshow(lambda: type(names) is set and list(names))", "", "`names`"),
     "a copy of a set that is walked": (
@@ -265,7 +279,7 @@ def run(folder, module, script, *options):
                           timeout=TIMEOUT_SECONDS, env=os.environ | {"PYTHONHASHSEED": "random"})
 
 
-@pytest.mark.parametrize("row", SENT)
+@pytest.mark.parametrize("row", [pytest.param(row, marks=IS_MISSED if row in MISSED else ()) for row in SENT])
 def test_a_pool_has_the_clients_state(tmp_path, pool, row):  # noqa: F811
     module, script, right = SENT[row]
     done = run(tmp_path, module, script, "--pool", pool)
@@ -279,7 +293,7 @@ def test_or_else_it_refuses_the_job(tmp_path, pool, row):  # noqa: F811
     assert (done.returncode, done.stdout.split()) == (2, right.split()) and refusal in done.stderr, done.stderr
 
 
-def test_a_value_is_sent_although_only_some_machines_lack_it(jobs, monkeypatch):
+def test_a_job_runs_although_an_unused_value_differs_on_some_machines(jobs, monkeypatch):
     start_pool(jobs, 2)
     monkeypatch.setenv("SEA_SITE", "the client's")
     dir = start_pool(jobs, 1).dir

@@ -8,7 +8,7 @@ import io
 import pickle
 import re
 import sys
-from collections.abc import Callable, Collection, Iterable, Mapping
+from collections.abc import Collection, Iterable
 from typing import Any, cast
 
 import cloudpickle
@@ -27,15 +27,13 @@ from ._compiled import refuse_stale_functions
 from ._held_files import HeldByXarray, recipe_of_map
 from ._imported_values import ReceivedValues, SentValues
 from ._loaded_code import LoadedCode
-from ._module_state import CannotLoad, ModuleState, is_cache
+from ._module_settings import ModuleSettings
 from ._settings import Settings
 from ._shared_objects import Place, SharedObjects
 
 # The analyst's classes that a client has sent, by their ids there. An answer names them by those, since cloudpickle
 # would replace the methods of the client's class by copies, which have their own copy of the script's variables.
 _sent_classes: dict[int, type] = {}
-
-_MAX_UNNAMED_BYTES = 256 << 20  # of a value that is sent although the job may not use it
 
 
 def _handle(kind: type, attributes: dict[str, Any]) -> Any:
@@ -119,8 +117,8 @@ class Freezer(cloudpickle.Pickler):
     A client gives `shared`. Without that, it freezes a machine's answer.
     """
 
-    def __init__(self, job: Any = None, shared: SharedObjects | None = None, file: io.BytesIO | None = None) -> None:
-        self.file = file or io.BytesIO()
+    def __init__(self, job: Any = None, shared: SharedObjects | None = None) -> None:
+        self.file = io.BytesIO()
         super().__init__(self.file)
         self._job = job
         self.code: list[Any] = []  # the analyst's functions, classes and modules that it has met
@@ -188,30 +186,9 @@ class Freezer(cloudpickle.Pickler):
             return functools.cached_property, (value.func,), {"attrname": value.attrname}
         if _dispatches(value) and value.__module__ == "__main__":
             return functools.singledispatch, (value.__wrapped__,), dict(value.registry), None, None, _register
-        if is_cache(value) and value.__module__ == "__main__":
+        if type(value).__name__ == "_lru_cache_wrapper" and value.__module__ == "__main__":
             return _cached, (value.__wrapped__, value.cache_parameters())
         return None
-
-    def can_send(self, value: Any) -> bool:
-        """It also tells `shared` of the generators in that value."""
-        try:
-            (trial := Freezer(self._job, self.shared, _Counter())).dump(value)
-            HeldByXarray(trial.in_netcdf, trial.labelled)  # which refuses a file that has been replaced
-        except Exception:  # A class may say with any exception that it cannot be pickled.
-            return False
-        return True
-
-
-class _Counter(io.BytesIO):
-    """Keeps nothing, and takes only so much."""
-
-    count = 0
-
-    def write(self, data: Any) -> int:
-        self.count += (size := memoryview(data).nbytes)
-        if self.count > _MAX_UNNAMED_BYTES:
-            raise OverflowError
-        return size
 
 
 class FreezerOfCalls(Freezer):
@@ -275,7 +252,7 @@ class Fingerprint:
     """Of what may change on the way: each machine imports the analyst's modules, and opens the files, afresh."""
 
     def __init__(self, freezer: Freezer, left_out: Collection[str], steps: Any, roots: list[Any],
-                 orders: Orders, asked: Mapping[Place, bool]) -> None:
+                 orders: Orders) -> None:
         self._parts, self._left_out = [*freezer.code, *freezer.opened], {*left_out, "open"}
         self._hash = (digest := _DigestOfThawed(self._left_out)).of(self._parts, steps)
         self.imports = sorted({name for code in digest.code if inspect.isfunction(code) and is_analysts_code(code)
@@ -286,10 +263,10 @@ class Fingerprint:
         self._classes = {id(one): one for one in freezer.code if isinstance(one, type)}
         _sent_classes.update(self._classes)
         assert freezer.shared is not None
-        self._of_modules = ModuleState(asked, freezer.can_send) if freezer.code else None
         self.generators = freezer.shared.generators()
         self.generators.add_hidden(digest.values_met())
         self._settings, self._code = Settings(), LoadedCode()
+        self._of_modules = ModuleSettings() if freezer.code else None
         self._in_queries = _named_in_queries(freezer.code, digest.words())
         refuse_stale_functions(digest.values_met() if "numba" in sys.modules else ())
         self._orders = orders.digests(_digest_of_thawed)
@@ -304,7 +281,7 @@ class Fingerprint:
         (digest := _DigestOfThawed(self._left_out)).of(self._parts, steps)
         return digest.values_met()
 
-    def check(self, steps: Any, agree: Callable[[set[Place]], set[Place]]) -> None:
+    def check(self, steps: Any) -> None:
         """On a machine, which it first gives the imports, names, orders and settings that the client had."""
         for name in self.imports:
             importlib.import_module(name)
@@ -324,7 +301,7 @@ class Fingerprint:
                            "set a variable inside a module, pass its value to your function instead. If you have "
                            "changed an array since you gave it to a step, give the step a copy")
         if self._of_modules:
-            self._of_modules.apply(self._left_out, agree)
+            self._of_modules.apply()
         for function, variables in self._in_queries:
             function.__globals__.update(variables)
         here = Orders(self._roots, self._left_out).digests(_digest_of_thawed) if self._orders else {}
@@ -333,9 +310,9 @@ class Fingerprint:
                            "sorted() and zlib.crc32(), or run this job here, with pool=False")
 
 
-def thaw(unpickler: pickle.Unpickler, errors: Any = (ImportError, AttributeError, OSError)) -> Any:
+def thaw(unpickler: pickle.Unpickler) -> Any:
     try:
         return unpickler.load()
-    except errors as error:
-        raise CannotLoad(f"the pool's machines cannot load the job ({error}). They must see your modules and files "
-                         "under the same paths, as they are in this process") from None
+    except (ImportError, AttributeError, OSError) as error:
+        raise BadInput(f"the pool's machines cannot load the job ({error}). They must see your modules and files "
+                       "under the same paths, as they are in this process") from None

@@ -16,7 +16,6 @@ from .._fingerprint import _identity
 from .._fingerprint._orders import Orders, arguments_in, own_functions
 from .._reading import _arrays_ahead
 from . import _notebook, _options
-from ._module_state import CannotLoad, LacksState
 
 Function = TypeVar("Function", bound=Callable[..., Any])
 
@@ -107,8 +106,8 @@ def _with_task(freezer: Any, task: Any) -> Any:
     return freezer
 
 
-def _payload(task: Any, job: Any, is_self_contained: bool, asked: dict[Any, bool]) -> tuple[bytes, Any]:
-    """Also returns the generators that the job may draw from. For `asked`, see `ModuleState`."""
+def _payload(task: Any, job: Any, is_self_contained: bool) -> tuple[bytes, Any]:
+    """Also returns the generators that the job may draw from."""
     from ._freezing import Fingerprint, FreezerOfCalls  # cloudpickle is imported only when it is needed
 
     left_out = job._left_out if job else ()
@@ -123,7 +122,7 @@ def _payload(task: Any, job: Any, is_self_contained: bool, asked: dict[Any, bool
                        "process has set in a package or in its environment. If the job takes nothing from there, say "
                        f"so with {'self_contained=True' if job is None else 'job.self_contained()'}")
     steps = job and (job._calls, job._identity)
-    freezer.dump(fingerprint := Fingerprint(freezer, left_out, steps, roots, orders, asked))
+    freezer.dump(fingerprint := Fingerprint(freezer, left_out, steps, roots, orders))
     head = " ".join(sys.modules.keys() & PRELOADED).encode() + b"\n" + pickle.dumps((
         _search_path(), os.getcwd(), sys.argv if _options._is_script() else [""],
         time.time() - _identity.age_of_process_seconds(), freezer.for_thawer(fingerprint.imports)))
@@ -136,25 +135,11 @@ def send(options: Any, task: Callable[[Callable[[Any], None]], Any], is_self_con
 
     Before it runs a job, the task calls `check` with the description of the steps of `job`, or with None.
     """
-    asked: dict[Any, bool] = {}
-    while True:  # Each turn settles more places.
-        try:
-            return _answer_to(options, *_payload(task, job, is_self_contained, asked))
-        except LacksState as answer:
-            asked |= dict.fromkeys(answer.args[1], True)
-        except CannotLoad:  # A value that the job never uses may be to blame, such as one from before a reload.
-            if not any(asked.values()):
-                raise
-            asked = dict.fromkeys(asked, False)
-
-
-def _answer_to(options: Any, payload: bytes, generators: Any) -> Any:
+    payload, generators = _payload(task, job, is_self_contained)
     server = [sys.executable, "-c", _SERVER, *_search_path()]
     with _notebook.ProgressBar() as bar:
         status, out, err, result = _engine.run_on_pool(options, server, _key_of_server(), payload,
                                                        bar.show if _notebook.is_in_notebook() else None)
-        if status != 0 and result and isinstance(answer := pickle.loads(result), LacksState):
-            raise answer
         said = err.decode(errors="backslashreplace")
         print(out.decode(errors="backslashreplace"), end="", flush=True)
         if not result or (status != 0 and not isinstance(pickle.loads(result), Exception)):

@@ -22,8 +22,7 @@ from typing import Any, NoReturn
 from .. import _engine
 from .._errors import BadInput, JobFailed
 from .._fingerprint import _code, _identity
-from . import _asking, _freezing, _node, _pool, _pool_jobs  # noqa: F401, since most jobs need the last
-from ._module_state import refusing_unsent
+from . import _freezing, _node, _pool, _pool_jobs  # noqa: F401, since most jobs need the last
 
 
 @functools.cache
@@ -45,7 +44,7 @@ def _load_what_client_has(payload: bytes) -> None:
                 _warm_up(name)
 
 
-def _run(payload: Path, logs: Path) -> Any:
+def _run(payload: Path) -> Any:
     contents = payload.read_bytes()
     if hashlib.sha256(memoryview(contents)[:-32]).digest() != contents[-32:]:
         raise JobFailed(f"{payload.resolve()} is damaged; submit the job again")
@@ -57,10 +56,9 @@ def _run(payload: Path, logs: Path) -> Any:
     except OSError as error:
         raise BadInput(f"the pool's machines cannot enter your working directory: {error}") from None
     unpickler = _freezing.Thawer(file, *for_thawer)
-    # The second has the values of modules, which the job may never use.
-    task, fingerprint = _freezing.thaw(unpickler), _freezing.thaw(unpickler, Exception)
+    task, fingerprint = _freezing.thaw(unpickler), _freezing.thaw(unpickler)
     del contents, file, unpickler
-    value = task(functools.partial(fingerprint.check, agree=functools.partial(_asking.agree, logs)))
+    value = task(fingerprint.check)
     if _identity.downloads and hasattr(value, "load"):  # Those end with this process.
         value = value.load()
     return value, fingerprint.generators.states()
@@ -84,10 +82,8 @@ def _become_job(packet: bytes) -> int:
     for stream, path in enumerate([os.devnull, out, err]):
         os.dup2(file := os.open(path, os.O_RDWR | os.O_CREAT | os.O_APPEND, 0o600), stream)
         os.close(file)
-    logs = Path(result).absolute().parent
     try:
-        with refusing_unsent(logs / "unsent"):
-            status, frozen = 0, _freezing.frozen(_run(Path(payload), logs))
+        status, frozen = 0, _freezing.frozen(_run(Path(payload)))
     except BaseException as error:
         status, frozen = 2 if isinstance(error, BadInput) else 1, _frozen_error(error)
         Path(err).with_suffix(".why").write_text(str(error).partition("\n")[0], errors="backslashreplace")
