@@ -73,7 +73,8 @@ def refuse_stale_functions(values: Iterable[Any]) -> None:
     dispatchers = [one for one in map(_dispatcher_of, values) if one is not None and one.overloads]
     # A function inherits these options from the caller for which it was compiled, which the job need not name.
     fast = [False, True, *(flags for one in dispatchers if type(flags := one.targetoptions.get("fastmath")) is set)]
-    inherited = [{}, *({"fastmath": flags, "error_model": model} for flags in fast for model in ("python", "numpy"))]
+    inherited: list[dict[str, Any]] = [
+        {}, *({"fastmath": flags, "error_model": model} for flags in fast for model in ("python", "numpy"))]
     if any(one.targetoptions.get("forceinline") for one in dispatchers):
         inherited += [options | {"forceinline": True} for options in inherited]
     for dispatcher in dispatchers:
