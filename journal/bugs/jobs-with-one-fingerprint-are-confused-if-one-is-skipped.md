@@ -10,7 +10,8 @@ Group: identity. Kind: wrong answer. Rank: 3. State: open.
 
 **Attempts.** It is fixed for a Python script whose jobs differ in a line, a loop's variable, the working directory or a variable of the environment, by [their call sites](../call-sites.md). That holds on one host, and [on separate machines](a-resume-under-slurm-gives-a-member-the-result-of-another-folder.md). It covers `map`, an executor, `range(len(left))`, a deque, and a function that `while True` calls.
 It remains for C++, and for a loop whose head does not show its turn, such as `while is_any_left():`, `range(count)` with a shrinking count, or `map` over objects that differ in no text or whole number.
-A later check also showed it for indexes into the rows of a 2-D array, `while len(array)`, `min(left, key=run)` and `map` over dicts of floats. Lengths, floats in a dict and the arguments of such calls had counted for a while, but that shifted results or refused unchanged scripts. [Some loops are still refused](a-resume-takes-a-job-of-some-loops-for-another.md).
+A later check also showed it for indexes into the rows of a 2-D array, a table's index or a dict by number, and for `while len(array)`, `min(left, key=run)` and `map` over dicts of floats or with a class. With `left.pop(0)` under `range(len(left))`, a new first member gets the old one's result. Lengths, floats in a dict and the arguments of such calls had counted for a while, but that shifted results or refused unchanged scripts. [Some loops are still refused](a-resume-takes-a-job-of-some-loops-for-another.md).
+That check found that a countdown with a second condition, `while n > 0 and ok`, shifted all results if the last member was dropped. That is fixed: any whole number of the condition that the loop lowers is a countdown.
 
 We also tried giving no saved result to a job that is not closed, on one host. That mends the test below. But every finished job of the analyst's code is then computed again in each resume, which four tests of promise 186 caught.
 And it closes only a part. An unfinished job's commit still went to another job, so commits would have to be dropped too, and no such job could ever be resumed. A self-contained job in C++ would still be confused by what it captures.
@@ -20,6 +21,6 @@ Promises 181 and 186 ask for the saved work in the first case, and promise 6 for
 
 **To avoid it.** Make each `Job` before skipping it, or tell them apart with `add_to_fingerprint`.
 
-**Test.** `test_skipped_jobs.py` and `test_skipped_jobs_on_nodes.py`. The first has `test_so_does_one_whose_loop_does_not_show_its_turn` and `test_so_do_those_of_other_plain_loops`, which are expected to fail.
+**Test.** `test_skipped_jobs.py` and `test_skipped_jobs_on_nodes.py`. The first has `test_so_does_one_whose_loop_does_not_show_its_turn` and the two tests after it, which are expected to fail.
 
 **Cost.** A script's source is parsed once, and the variables of the loops around each job of its own code are hashed.

@@ -58,6 +58,8 @@ def test_each_job_gets_its_own_result_and_is_computed_once(row, last):
     "left = list(left)\nwhile left:\n    model(left.pop(0))",
     "left = list(left)\nwhile left:\n    member = left.pop(0)\n    model(member)",
     "left = dict.fromkeys(left)\nwhile left:\n    del left[member := min(left)]\n    model(member)",
+    "count, is_well = len(left), True\nwhile count > 0 and is_well:\n    model(left[-count])\n    count -= 1",
+    "count = len(left)\nwhile 0 < count:\n    model(left[-count])\n    count = count - 1",
     "count = len(left)\nwhile count > 0:\n    model(left[-count])\n    count -= 1"])
 def test_no_results_are_shifted_if_the_last_job_is_dropped(loop):
     fail_here(MODEL.replace("LAST", "3") + "left = range(1, 5 - first)\n" + loop, "--dir", "job")
@@ -81,6 +83,13 @@ def test_a_start_that_is_noted_in_a_row_makes_no_job_another(table, note, member
     assert (blockwork("resume job --unchanged").stdout, Path("computed").read_text()) == ("12", "12")
 
 
+@TAKEN_FOR_ANOTHER
+def test_nor_do_timings_in_a_list_that_the_condition_names():
+    fail_here(MODEL.replace("LAST", "2") + "import random\ntook = []\nwhile len(took) < 2:\n"
+              "    model(len(took) + 1)\n    took.append(random.random())", "--dir", "job")
+    assert (blockwork("resume job --unchanged").stdout, Path("computed").read_text()) == ("12", "12")
+
+
 def test_timings_among_the_arguments_make_no_job_another():
     check_resume("import random\ndef step(given): model(given['member'])\n"
                  "list(map(step, [dict(member=one, seconds=random.random()) for one in range(first, 4)]))", 3)
@@ -100,10 +109,20 @@ def test_so_does_one_whose_loop_does_not_show_its_turn():
     "count = len(left)\nfor at in range(count):\n    model(left[at])",
     "left = left[:, None]\nfor at in range(len(left)):\n    model(left[at, 0])",
     "while len(left):\n    model(left[0])\n    left = left[1:]",
+    "import pandas\nleft = pandas.DataFrame({'name': 'a'}, left)\nfor at in range(len(left)): model(left.index[at])",
+    "left = dict(enumerate(left))\nfor at in range(len(left)):\n    model(left[at])",
+    "class Run:\n    def __init__(self, member): model(member)\nlist(map(Run, left))",
     "min(left, key=lambda member: model(member) or 0)",
     "list(map(lambda given: model(int(given['kappa'])), [dict(kappa=float(one)) for one in left]))"])
 def test_so_do_those_of_other_plain_loops(loop):
     check_resume("import numpy\nleft = numpy.arange(first, 4)\n" + loop, 1)
+
+
+@pytest.mark.known_issue("jobs-with-one-fingerprint-are-confused-if-one-is-skipped")
+def test_so_does_a_new_member_that_a_loop_over_indexes_pops():
+    fail_here(MODEL.replace("LAST", "1") + "left = [first, 3]\nfor at in range(len(left)):\n    model(left.pop(0))",
+              "--dir", "job")
+    assert blockwork("resume job --unchanged").stdout == "23"
 
 
 def test_a_commit_from_another_line_is_used_only_on_the_word(tmp_path):

@@ -116,6 +116,8 @@ def _variables_of_while(loop: ast.While) -> dict[str, Rule]:
     counts_down = isinstance(loop.test, ast.Name) or re.fullmatch(r"\w+ (>|>=|!=) [01]", ast.unparse(loop.test))
     variables: dict[str, Rule] = dict.fromkeys(_names_in(loop.test),
                                                _countdown_or_members if counts_down else _count_or_members)
+    lowered = re.findall(r"\b(\w+) (?:-=|= \1 -) ", ast.unparse(loop))
+    variables.update(dict.fromkeys(variables.keys() & lowered, _countdown_or_members))
     taking = re.match(r"(?:(\w+) = |(\w+)\()(\w+)\.pop(?:left)?\(0?\)(?:$|[,)])", ast.unparse(loop.body[0]))
     if taking and taking[3] in variables and not any(
             isinstance(one, ast.Name) and isinstance(one.ctx, ast.Store) and one.id == taking[1]
