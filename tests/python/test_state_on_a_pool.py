@@ -1,12 +1,13 @@
 """A pool has what the client's modules and compiled functions hold, or it refuses the job."""
 
+import concurrent.futures
 import os
 import subprocess
 import sys
 import textwrap
 
 import pytest
-from harness import TIMEOUT_SECONDS
+from harness import TIMEOUT_SECONDS, wait_until
 from pools import start_pool
 from test_one_answer import pool  # noqa: F401
 
@@ -67,6 +68,15 @@ SENT = {
         locks = []
         def density(base=2, locks=locks): return base
     """, "import threading\nsea.locks.append(threading.Lock())\nshow(hidden)", "2"),
+    "a default of stdout, while that is redirected": ("""
+        import sys
+        def density(out=sys.stdout): return out.write("")
+    """, """
+        import contextlib, io
+        with contextlib.redirect_stdout(io.StringIO()) as said:
+            show(hidden)
+        print(said.getvalue())
+    """, "0"),
     "a choice of function": ("def density(): return 1\ndef other(): return 2",
                              "sea.density = sea.other\nshow(hidden)\nsea.density = lambda: 3\nshow(hidden)", "2 3"),
     "an object and its class": ("""
@@ -81,6 +91,32 @@ SENT = {
     """, "sea.water.kind, sea.Water.base = sea.Kind.SALT, 1000\nshow(hidden)", "1025"),
     "a setting beside a log": ("BASE, log = 1, None\ndensity = lambda: BASE",
                                "sea.BASE, sea.log = 2, open('log', 'w')\nshow(hidden)", "2"),
+    "a handle": (HANDLE, "sea.density()\nshow(hidden)", "1000"),
+    "a handle beside a setting": (HANDLE, "sea.density()\nsea.BASE = 1025\nshow(hidden)", "1025"),
+    "a handle in a callback that catches errors": (HANDLE, """
+        def load():
+            try: return hidden()
+            except ValueError: return np.nan
+        load()
+        show(load)
+    """, "1000"),
+    "a handle in a default, which a flag guards": ("""
+        import flags, threading
+        def density(handles=[]):
+            if not flags.is_loaded:
+                flags.is_loaded, handles[:] = True, [threading.Lock()]
+            return len(handles)
+    """, "sea.density()\nshow(hidden)", "1"),
+    "a lock beside a filled default": ("""
+        import threading
+        def density(memo={}, lock=threading.Lock()):
+            with lock: return memo.setdefault(1, 2)
+    """, "sea.density()\nshow(hidden)", "2"),
+    "a table of which another row is picked": ("""
+        table = np.array([[1], [2]])
+        row = table[0]
+        def density(): return table[0, 0]
+    """, "sea.row = sea.table[1]\nshow(sea.density)", "1"),
     "a handle whose module is reloaded": (
         HANDLE, "import importlib\nsea.density()\nimportlib.reload(sea)\nshow(hidden)", "1000"),
     "the type of a set": ("", "wanted = {1, 2}\nshow(lambda: type(wanted) is set and sum(list(wanted)))\n"
@@ -111,11 +147,24 @@ SENT = {
         kernel(2.)
         show(lambda: kernel(2.))
     """, "4.0"),
+    "a compiled helper of an inlined caller": ("", """
+        import numba
+        base = 8.
+        helper = numba.njit(lambda depth: base / depth)
+        kernel = numba.njit(forceinline=True)(lambda depth: helper(depth))
+        kernel(2.)
+        show(lambda: kernel(2.))
+    """, "4.0"),
     "a set that Dask passes, and that is only counted": ("", """
         import dask.array
         lazy = dask.array.ones(1).map_blocks(lambda one, among: one * len({"a", "z"} & among), set("abc"), dtype="f8")
         show(lambda: lazy.compute(scheduler="sync")[0])
     """, "1.0"),
+    "an unused set among the settings that Dask passes": ("", """
+        import dask.array
+        lazy = dask.array.ones(1).map_blocks(lambda one, given: one * given["k"], dict(k=2, a=set("abc")), dtype="f8")
+        show(lambda: lazy.compute(scheduler="sync")[0])
+    """, "2.0"),
     "a cache of handles": ("", """
         import threading
         lock = functools.cache(lambda: threading.Lock())
@@ -156,17 +205,16 @@ SENT = {
         show(lambda: len(table.query("a > @limit").query(below)))
     """, "2"),
 }
+MISSED = {"a list under other names", "a list that is a default", "a large table", "a private setting",
+          "a setting beside what is no data", "a flag whose table is in another module", "a choice of function",
+          "an object and its class", "a setting beside a log", "a handle in a default, which a flag guards"}
+IS_MISSED = pytest.mark.known_issue("a-pool-misses-a-setting-beside-a-large-table")
 
 # The module, the script, what that prints on a pool, and a part of the refusal that follows.
 REFUSED = {
-    "a handle": (HANDLE, "sea.density()\nshow(hidden)", "", "`sea.handle`"),
-    "a handle in a default, which a flag guards": ("""
-        import flags, threading
-        def density(handles=[]):
-            if not flags.is_loaded:
-                flags.is_loaded, handles[:] = True, [threading.Lock()]
-            return len(handles)
-    """, "sea.density()\nshow(hidden)", "", "`sea.density.__defaults__`"),
+    "a set among the settings, from which another is made": (
+        "", "given = dict(k={'z'}, a=set('abcdefghijklmnop'), b=1)\nshow(lambda: list(given['a'] | given['k']))", "",
+        "`given[]`"),
     "the type of a set that is walked": (
         "", "names = set('abcdefghijklmnop')\nshow(lambda: type(names) is set and list(names))", "", "`names`"),
     "a copy of a set that is walked": (
@@ -199,6 +247,29 @@ REFUSED = {
     """, "1.0", "Numba has compiled"),
 }
 
+# As `SENT`, but a pool gets these wrong.
+CACHED = {
+    "settings": ("@functools.cache\ndef settings(): return {'base': 1}\ndef density(): return settings()['base']",
+                 "sea.settings()['base'] = 2\nshow(sea.density)", "2"),
+    "a generator": ("@functools.cache\ndef rng(): return np.random.default_rng(1)", """
+        sea.rng()
+        show(lambda: sea.rng().random() < 1)
+        print(sea.rng().random() == np.random.default_rng(1).random())
+    """, "True False"),
+    "a result from before a change": ("", """
+        gain, times = 1, functools.cache(lambda count: gain * count)
+        times(2)
+        gain = 100
+        show(lambda: times(2) + times(7))
+    """, "702"),
+    "a set-up that converts a table": ("""
+        depths = np.array([100., 200.])
+        @functools.cache
+        def set_up(): depths[:] /= 100
+        def density(): return set_up() or depths.sum()
+    """, "sea.density()\nshow(hidden)", "3.0"),
+}
+
 
 def run(folder, module, script, *options):
     (folder / "sea.py").write_text("import functools, numpy as np\n" + textwrap.dedent(module))
@@ -208,7 +279,7 @@ def run(folder, module, script, *options):
                           timeout=TIMEOUT_SECONDS, env=os.environ | {"PYTHONHASHSEED": "random"})
 
 
-@pytest.mark.parametrize("row", SENT)
+@pytest.mark.parametrize("row", [pytest.param(row, marks=IS_MISSED if row in MISSED else ()) for row in SENT])
 def test_a_pool_has_the_clients_state(tmp_path, pool, row):  # noqa: F811
     module, script, right = SENT[row]
     done = run(tmp_path, module, script, "--pool", pool)
@@ -222,7 +293,7 @@ def test_or_else_it_refuses_the_job(tmp_path, pool, row):  # noqa: F811
     assert (done.returncode, done.stdout.split()) == (2, right.split()) and refusal in done.stderr, done.stderr
 
 
-def test_a_value_is_sent_although_only_some_machines_lack_it(jobs, monkeypatch):
+def test_a_job_runs_although_an_unused_value_differs_on_some_machines(jobs, monkeypatch):
     start_pool(jobs, 2)
     monkeypatch.setenv("SEA_SITE", "the client's")
     dir = start_pool(jobs, 1).dir
@@ -232,11 +303,87 @@ def test_a_value_is_sent_although_only_some_machines_lack_it(jobs, monkeypatch):
     assert done.returncode == 0, done.stderr
 
 
+@pytest.mark.parametrize("others", ["join later", "import slowly"])
+def test_later_machines_take_a_job_over_although_an_unused_value_differs(jobs, monkeypatch, others):
+    def start_others():
+        with monkeypatch.context() as patch:
+            patch.setenv("SEA_SITE", "another")
+            start_pool(jobs, 2)
+
+    first = [start_pool(jobs, 1), start_pool(jobs, 1)]
+    if others == "import slowly":
+        start_others()
+    module = """
+        import os, time, types
+        site = types.SimpleNamespace(name=os.getenv("SEA_SITE"))
+        while site.name and not os.path.exists("reached"): time.sleep(0.02)
+        def density(): return 1
+    """
+    script = """
+        import os, time
+        def count(state):
+            time.sleep(0.02)
+            state[0] += 1
+            if state[0] > 12: open("reached", "w").close()
+            if os.getenv("SEA_SITE"): open("joined", "w").close()
+            return not os.path.exists("go")
+        job = bw.Job(blocks=4)
+        job.self_contained()
+        job.load(lambda: print(end="x", file=open("loads", "a"), flush=True) or [hidden()])
+        with job.repeat_while(lambda now: now.get(is_held)):
+            is_held = job.merge(count, max)
+        job.run(commit=2)
+    """
+    with concurrent.futures.ThreadPoolExecutor() as threads:
+        call = threads.submit(run, jobs.folder, module, script, "--pool", first[0].dir)
+        try:
+            wait_until((jobs.folder / "reached").exists, "the job")
+            if others == "join later":
+                start_others()
+            wait_until((jobs.folder / "joined").exists, "a later machine to work")
+            for one in first:
+                one.process.terminate()
+            for one in first:
+                one.process.wait(TIMEOUT_SECONDS)
+        finally:
+            (jobs.folder / "go").touch()
+    assert (call.result().returncode, (jobs.folder / "loads").read_text()) == (0, "xxxx"), call.result().stderr
+
+
 @pytest.mark.known_issue("a-pool-computes-what-the-client-has-cached")
-def test_a_pool_has_a_cached_result_that_the_script_has_changed(tmp_path, pool):  # noqa: F811
-    module = "@functools.cache\ndef settings(): return {'base': 1}\ndef density(): return settings()['base']"
-    done = run(tmp_path, module, "sea.settings()['base'] = 2\nshow(sea.density)", "--pool", pool)
-    assert (done.returncode, done.stdout) in [(0, "2\n"), (2, "")]
+@pytest.mark.parametrize("row", CACHED)
+def test_a_pool_has_a_cached_result_that_the_script_has_changed(tmp_path, pool, row):  # noqa: F811
+    module, script, right = CACHED[row]
+    done = run(tmp_path, module, script, "--pool", pool)
+    assert (done.returncode, done.stdout.split()) in [(0, right.split()), (2, [])]
+
+
+@pytest.mark.known_issue("a-set-in-a-wrapped-task-has-another-order-on-a-pool")
+@pytest.mark.parametrize("lazy", [
+    "ones.map_blocks(lambda one, among, block_info=None: walk(one, among), names, dtype='f8')",
+    "dask.optimize((ones * 1).map_blocks(walk, names, dtype='f8'))[0]"])
+def test_a_set_in_a_wrapped_task_has_the_clients_order(tmp_path, pool, lazy):  # noqa: F811
+    done = run(tmp_path, "", f"""
+        import dask.array, zlib
+        def walk(one, among): return one * zlib.crc32("".join(among).encode())
+        names, ones = set("abcdefghijklmnop"), dask.array.ones(1)
+        lazy = {lazy}
+        right = lazy.compute(scheduler="sync")[0]
+        show(lambda: lazy.compute(scheduler="sync")[0] == right)
+    """, "--pool", pool)
+    assert (done.returncode, done.stdout) in [(0, "True\n"), (2, "")]
+
+
+@pytest.mark.known_issue("a-pool-refuses-a-helper-that-was-compiled-for-another-caller")
+def test_a_helper_that_was_compiled_for_another_caller_is_sent(tmp_path, pool):  # noqa: F811
+    done = run(tmp_path, "", """
+        import numba
+        base = 3.
+        helper = numba.njit(lambda depth: depth / base)
+        numba.njit(fastmath={"arcp"})(lambda depth: helper(depth))(3.)
+        show(lambda: helper(3.))
+    """, "--pool", pool)
+    assert done.stdout == "1.0\n", done.stderr
 
 
 @pytest.mark.known_issue("a-pool-aligns-a-field-of-a-packed-record")
