@@ -2,6 +2,7 @@
 #include <fmt/ranges.h>
 
 #include <algorithm>
+#include <blockwork/detail/named_file.hpp>
 #include <blockwork/io/dataset.hpp>
 #include <numeric>
 #include <set>
@@ -12,6 +13,7 @@
 #include "io/rereadable.hpp"
 #include "io/variable_layout.hpp"
 #include "objects/access.hpp"
+#include "objects/signed_urls.hpp"
 
 namespace bw {
 namespace {
@@ -99,6 +101,11 @@ std::optional<int> DataFile::time_axis(const VariableInfo& variable) const {
 
 Dataset::Dataset(const std::vector<std::string>& paths_or_patterns, OutsideValidRange outside)
     : files_(io::open_files(io::expand_patterns(paths_or_patterns), outside)) {}
+
+DataFile detail::open_named_file(const std::string& path, OutsideValidRange outside) {
+  const std::vector<io::ListedFile> one{{.path = objects::keep_signature(path)}};
+  return io::open_files(one, outside).front();
+}
 
 Dataset Dataset::of(std::vector<DataFile> files) {
   if (files.empty()) throw BadInput("a dataset needs at least one file");

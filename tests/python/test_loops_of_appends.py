@@ -3,10 +3,13 @@
 import sys
 from pathlib import Path
 
+import blockwork as bw
+import numpy as np
 import pytest
 from harness import BLOCKWORK, blockwork, words
 from test_resuming_appends import short_record
 from test_resuming_series import in_the_folder_of_the_jobs  # noqa: F401
+from test_rival_jobs import reverse_currents
 
 NODE = "--listen 127.0.0.1 --machines 3 --processes 1 --secret own-secret --ledger ledger --jobs-dir jobs"
 
@@ -31,10 +34,27 @@ print(table.snapshot.max())""")
     assert "".join(node.stdout for node in nodes) == "5\n"
 
 
-@pytest.mark.parametrize("key", ["e.parquet/", "run[1]/e.zarr"])
+@pytest.mark.parametrize("key", ["e.parquet/", "run[1]/e.zarr", "run[1]/e.zarr/"])
 def test_a_record_in_a_bucket_is_found_under_the_name_that_it_was_given(jobs, s3, key):
     files = short_record(jobs).files
     for end in 2, 3:
         done = blockwork("census", *files[:end], f"-o s3://bucket/{key} --append --processes 1")
         assert done.returncode == 0, done.stderr
     assert "appending 1 to the catalog's 2" in done.stderr
+
+
+@pytest.mark.parametrize("table, field", [("nc", "zarr"), ("zarr", "nc")])
+def test_and_never_under_another_that_this_matches_as_a_pattern(jobs, s3, table, field):
+    def append(folder, files):
+        return bw.census(files, output=f"s3://bucket/{folder}/e.{table}", labels=f"s3://bucket/{folder}/l.{field}",
+                         append=True, processes=1)
+
+    record = short_record(jobs)
+    files = record.files
+    for folder in "run[1]", "plain":
+        append(folder, files[:2])
+    reverse_currents(record, 0)
+    append("run1", files[:2])
+    assert append("run[1]", files[1:3]).equals(append("plain", files[1:3]))
+    own, plain = (bw.open(f"s3://bucket/{folder}/l.{field}", "eddy").values for folder in ("run[[]1]", "plain"))
+    np.testing.assert_array_equal(own, plain)

@@ -3,8 +3,8 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <blockwork/detail/named_file.hpp>
 #include <blockwork/io/calendar.hpp>
-#include <blockwork/io/dataset.hpp>
 
 namespace census {
 namespace {
@@ -40,7 +40,7 @@ std::int64_t read_names(const bw::TableReader& catalog, std::int64_t first, std:
 }
 
 std::vector<double> times_of_labels(const std::string& path, const Axes& axes) {
-  const bw::Variable time = bw::Dataset({path}).files().front().variable("time");
+  const bw::Variable time = bw::detail::open_named_file(path).variable("time");
   const auto stored = time.sample<double>(bw::Box{{0}, time.shape()});
   std::vector<double> times(stored.values().begin(), stored.values().end());
   if (const std::string units = time.info().text("units"); units != axes.time.units)

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <blockwork/detail/named_file.hpp>
 #include <blockwork/io/calendar.hpp>
 
 #include "base/threads.hpp"
@@ -18,7 +19,7 @@ std::string text_in(const Attributes& attributes, const std::string& name) {
 
 EarlierArrays::EarlierArrays(const Destination& destination)
     : destination_(destination),
-      file_(std::make_shared<DataFile>(Dataset({destination.path()}).files().front())) {}
+      file_(std::make_shared<DataFile>(detail::open_named_file(destination.path()))) {}
 
 StoredArray EarlierArrays::open(const std::string& name) const {
   const VariableInfo* const info = file_->find(name);

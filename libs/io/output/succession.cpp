@@ -2,7 +2,7 @@
 
 #include <fmt/format.h>
 
-#include <blockwork/io/dataset.hpp>
+#include <blockwork/detail/named_file.hpp>
 #include <blockwork/io/table_reader.hpp>
 
 #include "io/output/bucket.hpp"
@@ -17,7 +17,7 @@ std::string note_of(const Destination& destination, const Occupant& occupant) {
   if (destination.format() == Format::other) return "";
   const Attributes all = destination.format() == Format::parquet
                              ? TableReader(destination.path()).attributes()
-                             : Dataset({destination.path()}).files().front().attributes();
+                             : detail::open_named_file(destination.path()).attributes();
   return all.contains(note_attribute) ? all.at(note_attribute).text : "";
 }
 

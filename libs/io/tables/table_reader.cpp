@@ -1,5 +1,6 @@
 #include <fmt/format.h>
 
+#include <blockwork/detail/named_file.hpp>
 #include <blockwork/io/dataset.hpp>
 #include <cmath>
 
@@ -15,7 +16,8 @@ namespace {
 class ArraysTable final : public io::StoredTable {
  public:
   explicit ArraysTable(const std::string& its_path)
-      : StoredTable(its_path), dataset_({its_path}, OutsideValidRange::kept) {
+      : StoredTable(its_path),
+        dataset_(Dataset::of({detail::open_named_file(its_path, OutsideValidRange::kept)})) {
     const DataFile& file = dataset_.files().front();
     attributes = file.attributes();
     for (const VariableInfo& array : file.variables()) {
