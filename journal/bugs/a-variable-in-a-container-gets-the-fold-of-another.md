@@ -10,6 +10,8 @@ Group: library. Kind: wrong answer. Rank: 3. State: fixed.
 
 **Fix.** It sees all that the callbacks can reach, and looks into a Dataset of `bw.open`.
 
-**Test.** `test_folds_and_maps.py::test_so_it_must_wherever_its_callback_keeps_them`.
+**Review.** An independent check found that `Job.label` was then refused if another variable of that Dataset had a dimension such as `member`. That is now refused only along an axis of the grid, or of the variable that the step is given.
+
+**Test.** `test_folds_and_maps.py::test_so_it_must_wherever_its_callback_keeps_them` and `test_members_are_refused_only_as_an_axis_of_the_grid`.
 
 **Cost.** Such a step joins every variable of that Dataset over its files, and needs `like` although the job may not read the others.

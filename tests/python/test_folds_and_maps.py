@@ -146,6 +146,22 @@ def test_so_it_must_wherever_its_callback_keeps_them(holder):
         job.swap_ghosts("u", "v", fold="vector")
 
 
+@pytest.mark.parametrize("opened", [bw.open, xr.load_dataset])
+def test_members_are_refused_only_as_an_axis_of_the_grid(opened):
+    sst = xr.DataArray(np.ones((12, 16)), {"lat": np.arange(12.), "lon": np.arange(16.)})
+    xr.Dataset(dict(sst=sst, forecast=sst.expand_dims(member=3))).to_netcdf("sea.nc")
+    held = dict(sea=opened("sea.nc"))
+    job = bw.Job.like(sst, blocks={"lat": 2}, processes=1)
+    job.load(lambda block: block.read(held["sea"]["sst"]))
+    regions, peaks = job.label(lambda cells: cells, above=0), job.persistence(lambda cells: cells)
+    result = job.run()
+    assert (result.get(regions).cells.tolist(), len(result.get(peaks))) == ([sst.size], 1)
+    for job in bw.Job.like(held["sea"]["forecast"]), bw.Job(cells=(3, 12, 16), blocks=(1, 2, 1)):
+        job.load(lambda block: block.read(held["sea"]["forecast"]))
+        with pytest.raises(bw.BadInput, match="member counts separate fields"):
+            job.label(lambda cells: cells, above=0)
+
+
 @pytest.mark.parametrize("names", [dict(y="yq"), dict(x="xq"), dict(y="yq", x="xq")], ids=str)
 def test_an_array_whose_points_nothing_places_does_not_get_the_fold_of_another(names):
     t, v = arctic("mom")[0], arctic("mom", "v")[0].rename(names)

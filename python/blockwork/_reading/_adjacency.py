@@ -75,12 +75,16 @@ class Adjacency:
 
     def breaks(self, grid: Any, but: Hashable | None = None) -> list[list[int]]:
         """The holes along four axes, for an algorithm that connects cells along all the grid's dimensions `but` one."""
-        dims = list(grid._dimensions.names())
+        known = grid._dimensions
+        dims = list(known.names())
+        # A variable that a callback can merely reach may have further dimensions, along which nothing is connected.
+        connected = {*dims, *(names_of(self._own) or ())}.union(
+            *(known._names_on_grid(one) for one in self._fields if names_of(one) and known.spans(one))) - {but}
         for dim, axis in self.axes.items():
             if dim in dims and dim != but and dims.index(dim) not in grid._periodic_axes and self._first_of_box(dim):
                 raise BadInput(f"{dim} has the halves of a box at its two ends, which are neighbors: give the job "
                                f"periodic={dim!r}")
-            if axis.role in (Role.tiles, Role.other) and axis.length > 1 and dim != but:
+            if axis.role in (Role.tiles, Role.other) and axis.length > 1 and dim in connected:
                 parts = "tiles" if axis.role == Role.tiles else "separate fields"
                 raise BadInput(f"{dim} counts {parts}, so cells that follow each other along it are no neighbors: "
                                f"select one with .isel({dim}=0), or if they are neighbors, rename the dimension")
