@@ -20,8 +20,9 @@ A resume runs a script from its first line, and passes the calls that have finis
 From an append that finds its record longer, until one that reaches the end, no call of Blockwork opens that record or takes a lazy array of it. The exception is what the append has returned, which ends with its own part.
 
 The census knows from its note that it has been followed. `compute` sees that the record goes on beyond its part, which any script may find if it is run again.
-So it heeds that only if a job of this very program has noted an append to it, or after a requeue, which may have another directory.
+So it heeds that only in a resume, after a requeue, on a machine that is started after the first job, or if a job of this very program has noted an append to it.
 At first it asked only whether the process was a resume. An independent check showed that this refused a record which had not changed, and missed a machine that was merely slow.
+Going by the noted appends alone then gave [two wrong answers](bugs/calls-read-ahead-in-a-record-of-compute.md). So it asks both, and [the needless refusal](bugs/a-resume-that-repeats-an-early-part-is-refused.md) stays.
 
 A machine can also fall behind after its call has returned, since the others do not wait for it. It notices that at the job which has replaced the output, and
 [leaves the program](bugs/a-stalled-machine-reads-the-output-of-a-later-job.md) before it can become the leader.

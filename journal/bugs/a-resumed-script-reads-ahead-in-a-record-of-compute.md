@@ -16,6 +16,9 @@ It was sound, but no loop of appends could then be resumed or requeued by defaul
 **Before the first append.** Nothing is known yet of the record there. A call that reads it is compared with the saved jobs, and mostly refused. But if the script repeats that call after its append, it matches the later job, just as in a script that skips
 what it has done, and gets the later number.
 
-**Test.** `test_records_that_are_ahead.py::test_nor_does_the_scripts_own_code` and `test_nor_a_call_before_the_first_append`, which are expected to fail.
+**While a machine catches up.** Until a resumed or late machine has come to a job that has yet to be run, it also passes the appends that the others have made since its start. If it stalls there, what it reads may include those, even through `bw.open`.
+To make it leave the program would keep it from ever joining a running loop of appends.
+
+**Test.** `test_records_that_are_ahead.py::test_nor_does_the_scripts_own_code`, `test_nor_a_call_before_the_first_append` and one case of `test_nor_does_one_that_was_resumed`, which are expected to fail.
 
 **To avoid it.** Use what the append returns, which ends with its own part.

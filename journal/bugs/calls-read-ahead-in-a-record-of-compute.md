@@ -11,6 +11,9 @@ Group: scripts. Kind: wrong answer. Rank: 2. State: fixed.
 **Fix.** `compute` notes it too. `bw.open`, `open_labels` and all else that takes paths refuse such a record, and every call refuses a lazy array of it among its arguments, unless the append has returned that. See [the journal](../records-that-are-ahead.md).
 [The script's own code](a-resumed-script-reads-ahead-in-a-record-of-compute.md) still reads ahead.
 
-**Cost.** Such a call is refused although it may select only the part that was there. So is one in a requeued script that has only repeated an early part of a longer record. Each append makes one more durable write.
+**Review.** For a while, a resume took a record to be ahead only if one of its jobs had noted an append to it. An independent check showed two wrong answers with status 0: after `--from-start` on separate machines, which drops those notes,
+and where cron had extended the record after the script's idle append, which makes none. Every resume is guarded again.
 
-**Test.** `test_records_that_are_ahead.py::test_a_resumed_script_does_not_read_ahead_in_a_record_of_compute` and `test_nor_in_the_outputs_of_a_census`.
+**Cost.** Such a call is refused although it may select only the part that was there. So is one in a resumed or requeued script that has [only repeated an early part](a-resume-that-repeats-an-early-part-is-refused.md) of a longer record. Each append makes one more durable write.
+
+**Test.** `test_records_that_are_ahead.py::test_a_resumed_script_does_not_read_ahead_in_a_record_of_compute`, `test_nor_in_the_outputs_of_a_census`, `test_separate_machines_do_not_read_ahead` and `test_a_resume_does_not_read_what_another_has_added_since_its_idle_append`.

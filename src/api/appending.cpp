@@ -26,7 +26,10 @@ bool detail::is_starting_again() { return Handover::from_environment().from_star
 bool detail::may_have_later_append(const RunOptions& options, const std::string& topic) {
   const char* const restarts = std::getenv("SLURM_RESTART_COUNT");
   const bool is_requeued = restarts != nullptr && std::string_view(restarts) != "0";
-  return (is_requeued && is_in_batch_script()) || earlier_basis(options, topic);
+  // A resume may find no Basis: --from-start drops the ledgers, and an idle append keeps none.
+  const Handover handover = Handover::from_environment();
+  const bool is_repeated = !handover.pool && (handover.resumed || handover.finished_jobs > 0);
+  return is_repeated || (is_requeued && is_in_batch_script()) || earlier_basis(options, topic);
 }
 
 bool detail::is_in_batch_script() {

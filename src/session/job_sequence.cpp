@@ -135,6 +135,7 @@ std::optional<Bytes> JobSequence::take_turn(Hash identity, const Outputs& output
     return std::nullopt;  // The program repeats its end, which needs no result.
   }
   const bool must_run = !is_settled();
+  has_caught_up_ = has_caught_up_ || must_run;
   must_run ? run_with_others(identity, outputs, run) : pass_finished_job(identity, outputs, run);
   std::optional<Bytes> saved = is_leader() ? std::nullopt : follow(identity, outputs, must_run);
   if (must_run && is_leader()) dir_.note_inodes(job_, inodes_of(outputs));
@@ -164,7 +165,7 @@ Hash JobSequence::identity_in_place_of(Hash own) {
 // never become the leader. For a job that had finished sooner, the earlier job has seen to that.
 void JobSequence::refuse_if_overtaken(const detail::Plan& plan) const {
   // A machine that was started late passes appends as a resume does, or it might never catch up.
-  if ((plan.stands_in || plan.basis) && node_.first.finished_jobs > 0) return;
+  if ((plan.stands_in || plan.basis) && node_.first.finished_jobs > 0 && !has_caught_up_) return;
   // An append may have been published by then, although its result was saved only since.
   if (job_ <= (plan.stands_in ? node_.jobs_begun_before : node_.first.finished_jobs)) return;
   for (const std::string& path : paths_written_by(plan)) {

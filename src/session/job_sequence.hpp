@@ -112,6 +112,7 @@ class JobSequence final : public JobInSession {
   std::set<std::string> places_left_;    // of the outputs of the jobs that it has come to
   std::set<std::string> records_found_;  // those in which it has found its appends made
   Fingerprints identified_;              // of the latest job
+  bool has_caught_up_ = false;           // by coming to a job that had yet to be run
   bool has_failed_ = false;
   std::optional<session::Sequel> ending_;  // once the program has ended elsewhere
   std::vector<int> written_again_;         // the jobs, since the last one that ran here

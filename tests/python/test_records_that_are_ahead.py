@@ -105,10 +105,22 @@ def test_nothing_is_refused_while_no_later_append_has_been_made(jobs, write, rea
         assert (again.returncode, again.stdout) == (2, "") and (options or REFUSAL in again.stderr), again.stderr
 
 
+@pytest.mark.known_issue("a-resume-that-repeats-an-early-part-is-refused")
 def test_nor_if_the_script_has_only_repeated_an_early_part(jobs):
     bw.compute(xr.DataArray([1., 2], {"time": [0, 1]}, name="sst"), "out.nc", append_dim="time", processes=1).close()
     fail_here(f"append(0)\nprint(int({CALL}))\nfail_once()", "--dir", "job")
     assert printed(jobs, ["resume", "job"]) == "3\n"
+
+
+def test_a_resume_does_not_read_what_another_has_added_since_its_idle_append(jobs):
+    def append(day):
+        bw.compute(xr.DataArray([1.], {"time": [day]}, name="sst"), "out.nc", append_dim="time", processes=1).close()
+
+    append(0)
+    fail_here("append(0)\nprint(int(bw.reduce(bw.open('out.nc', 'sst'), 'sum')))\nfail_once()", "--dir", "job")
+    append(1)
+    resumed = blockwork("resume job")
+    assert (resumed.returncode, resumed.stdout) == (2, "") and REFUSAL in resumed.stderr, resumed.stderr
 
 
 @pytest.mark.long
@@ -127,11 +139,13 @@ for day in 0, 1:
     assert [Path(f"sum{day}").read_text() for day in (0, 1)] == ["1", "3"]
 
 
-def test_separate_machines_do_not_read_ahead(jobs):
-    Path("script.py").write_text(HEAD + loop("append(day)", CALL))
+@pytest.mark.parametrize("before, options", [("", []), ("bw.reduce(sst, 'max')\n", ["--from-start"])],
+                         ids=["resumed", "started again"])
+def test_separate_machines_do_not_read_ahead(jobs, before, options):
+    Path("script.py").write_text(HEAD + before + loop("append(day)", CALL))
     assert all(node.wait() == 1 and REFUSAL not in node.stderr for node in start_nodes(jobs))
     Path("mended").touch()
-    for node in resume_nodes(jobs):
+    for node in resume_nodes(jobs, *options):
         assert (node.wait(), node.stdout) == (2, "") and REFUSAL in node.stderr, node.stderr
 
 
@@ -164,6 +178,35 @@ if not os.path.exists("replaced"):
     time.sleep(600)
 print(first)""")
     nodes = start_nodes(jobs)
+    wait_until(Path("replaced").exists, lambda: [node.stderr for node in nodes])
+    stalled, leader = sorted(nodes, key=lambda node: node.process.pid == int(Path("leader").readlink().name))
+    leader.kill()
+    assert (stalled.wait(), stalled.stdout) == (1, "") and "leaves the program to them" in stalled.stderr
+
+
+@pytest.mark.long
+@pytest.mark.parametrize("beginning", [
+    "bw.reduce(sst, 'max'); fail_once(); append(0)",
+    pytest.param("append(0); fail_once()", marks=pytest.mark.known_issue(
+        "a-resumed-script-reads-ahead-in-a-record-of-compute"))], ids=["after a new job", "before any"])
+def test_nor_does_one_that_was_resumed(jobs, beginning):
+    Path("script.py").write_text(HEAD + f"""
+import time
+{beginning}
+try:
+    os.symlink(str(os.getpid()), "leader")
+except FileExistsError:
+    while not os.path.exists("replaced"): time.sleep(.05)
+first = int({SUM})
+append(1)
+if not os.path.exists("replaced"):
+    os.symlink(".", "replaced")
+    time.sleep(600)
+print(first)""")
+    if {node.wait() for node in start_nodes(jobs)} != {1}:
+        pytest.fail("the script has not failed")
+    Path("mended").touch()
+    nodes = resume_nodes(jobs)
     wait_until(Path("replaced").exists, lambda: [node.stderr for node in nodes])
     stalled, leader = sorted(nodes, key=lambda node: node.process.pid == int(Path("leader").readlink().name))
     leader.kill()
