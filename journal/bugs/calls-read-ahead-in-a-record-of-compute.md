@@ -16,4 +16,4 @@ and where cron had extended the record after the script's idle append, which mak
 
 **Cost.** Such a call is refused although it may select only the part that was there. So is one in a resumed or requeued script that has [only repeated an early part](a-resume-that-repeats-an-early-part-is-refused.md) of a longer record. Each append makes one more durable write.
 
-**Test.** `test_records_that_are_ahead.py::test_a_resumed_script_does_not_read_ahead_in_a_record_of_compute`, `test_nor_in_the_outputs_of_a_census`, `test_separate_machines_do_not_read_ahead` and `test_a_resume_does_not_read_what_another_has_added_since_its_idle_append`.
+**Test.** `test_records_that_are_ahead.py::test_a_resumed_script_does_not_read_ahead_in_a_record_of_compute`, `test_nor_in_the_outputs_of_a_census`, `test_machines_that_start_again_do_not_read_ahead` and `test_a_resume_does_not_read_what_another_has_added_since_its_idle_append`.

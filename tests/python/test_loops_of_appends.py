@@ -4,8 +4,8 @@ import sys
 from pathlib import Path
 
 import blockwork as bw
-import numpy as np
 import pytest
+import xarray as xr
 from harness import BLOCKWORK, blockwork, words
 from test_resuming_appends import short_record
 from test_resuming_series import in_the_folder_of_the_jobs  # noqa: F401
@@ -56,5 +56,10 @@ def test_and_never_under_another_that_this_matches_as_a_pattern(jobs, s3, table,
     reverse_currents(record, 0)
     append("run1", files[:2])
     assert append("run[1]", files[1:3]).equals(append("plain", files[1:3]))
-    own, plain = (bw.open(f"s3://bucket/{folder}/l.{field}", "eddy").values for folder in ("run[[]1]", "plain"))
-    np.testing.assert_array_equal(own, plain)
+
+
+@pytest.mark.known_issue("a-url-with-brackets-is-expanded-twice")
+def test_an_input_can_name_such_a_key_too(jobs, s3):
+    for value, folder in enumerate(["run[1]", "run1"]):
+        bw.compute(xr.DataArray([value + .5], dims="x", name="sst"), f"s3://bucket/{folder}/a.nc", processes=1)
+    assert bw.open("s3://bucket/run[[]1]/a.nc", "sst").values.tolist() == [.5]

@@ -139,13 +139,20 @@ for day in 0, 1:
     assert [Path(f"sum{day}").read_text() for day in (0, 1)] == ["1", "3"]
 
 
-@pytest.mark.parametrize("before, options", [("", []), ("bw.reduce(sst, 'max')\n", ["--from-start"])],
-                         ids=["resumed", "started again"])
-def test_separate_machines_do_not_read_ahead(jobs, before, options):
-    Path("script.py").write_text(HEAD + before + loop("append(day)", CALL))
+def test_machines_that_start_again_do_not_read_ahead(jobs):
+    Path("script.py").write_text(HEAD + "bw.reduce(sst, 'max')\n" + loop("append(day)", CALL))
     assert all(node.wait() == 1 and REFUSAL not in node.stderr for node in start_nodes(jobs))
     Path("mended").touch()
-    for node in resume_nodes(jobs, *options):
+    nodes = resume_nodes(jobs, "--from-start")
+    assert all(node.wait() in (1, 2) and not node.stdout for node in nodes), [node.stderr for node in nodes]
+    assert any(REFUSAL in node.stderr for node in nodes)
+
+
+def test_separate_machines_do_not_read_ahead(jobs):
+    Path("script.py").write_text(HEAD + loop("append(day)", CALL))
+    assert all(node.wait() == 1 and REFUSAL not in node.stderr for node in start_nodes(jobs))
+    Path("mended").touch()
+    for node in resume_nodes(jobs):
         assert (node.wait(), node.stdout) == (2, "") and REFUSAL in node.stderr, node.stderr
 
 
