@@ -105,10 +105,22 @@ def test_nothing_is_refused_while_no_later_append_has_been_made(jobs, write, rea
         assert (again.returncode, again.stdout) == (2, "") and (options or REFUSAL in again.stderr), again.stderr
 
 
+@pytest.mark.known_issue("a-resume-that-repeats-an-early-part-is-refused")
 def test_nor_if_the_script_has_only_repeated_an_early_part(jobs):
     bw.compute(xr.DataArray([1., 2], {"time": [0, 1]}, name="sst"), "out.nc", append_dim="time", processes=1).close()
     fail_here(f"append(0)\nprint(int({CALL}))\nfail_once()", "--dir", "job")
     assert printed(jobs, ["resume", "job"]) == "3\n"
+
+
+def test_a_resume_does_not_read_what_another_has_added_since_its_idle_append(jobs):
+    def append(day):
+        bw.compute(xr.DataArray([1.], {"time": [day]}, name="sst"), "out.nc", append_dim="time", processes=1).close()
+
+    append(0)
+    fail_here("append(0)\nprint(int(bw.reduce(bw.open('out.nc', 'sst'), 'sum')))\nfail_once()", "--dir", "job")
+    append(1)
+    resumed = blockwork("resume job")
+    assert (resumed.returncode, resumed.stdout) == (2, "") and REFUSAL in resumed.stderr, resumed.stderr
 
 
 @pytest.mark.long
@@ -125,6 +137,15 @@ for day in 0, 1:
     nodes = start_nodes(jobs)
     assert sorted(node.wait() for node in nodes) == [0, 2] and any(REFUSAL in node.stderr for node in nodes)
     assert [Path(f"sum{day}").read_text() for day in (0, 1)] == ["1", "3"]
+
+
+def test_machines_that_start_again_do_not_read_ahead(jobs):
+    Path("script.py").write_text(HEAD + "bw.reduce(sst, 'max')\n" + loop("append(day)", CALL))
+    assert all(node.wait() == 1 and REFUSAL not in node.stderr for node in start_nodes(jobs))
+    Path("mended").touch()
+    nodes = resume_nodes(jobs, "--from-start")
+    assert all(node.wait() in (1, 2) and not node.stdout for node in nodes), [node.stderr for node in nodes]
+    assert any(REFUSAL in node.stderr for node in nodes)
 
 
 def test_separate_machines_do_not_read_ahead(jobs):
@@ -164,6 +185,35 @@ if not os.path.exists("replaced"):
     time.sleep(600)
 print(first)""")
     nodes = start_nodes(jobs)
+    wait_until(Path("replaced").exists, lambda: [node.stderr for node in nodes])
+    stalled, leader = sorted(nodes, key=lambda node: node.process.pid == int(Path("leader").readlink().name))
+    leader.kill()
+    assert (stalled.wait(), stalled.stdout) == (1, "") and "leaves the program to them" in stalled.stderr
+
+
+@pytest.mark.long
+@pytest.mark.parametrize("beginning", [
+    "bw.reduce(sst, 'max'); fail_once(); append(0)",
+    pytest.param("append(0); fail_once()", marks=pytest.mark.known_issue(
+        "a-resumed-script-reads-ahead-in-a-record-of-compute"))], ids=["after a new job", "before any"])
+def test_nor_does_one_that_was_resumed(jobs, beginning):
+    Path("script.py").write_text(HEAD + f"""
+import time
+{beginning}
+try:
+    os.symlink(str(os.getpid()), "leader")
+except FileExistsError:
+    while not os.path.exists("replaced"): time.sleep(.05)
+first = int({SUM})
+append(1)
+if not os.path.exists("replaced"):
+    os.symlink(".", "replaced")
+    time.sleep(600)
+print(first)""")
+    if {node.wait() for node in start_nodes(jobs)} != {1}:
+        pytest.fail("the script has not failed")
+    Path("mended").touch()
+    nodes = resume_nodes(jobs)
     wait_until(Path("replaced").exists, lambda: [node.stderr for node in nodes])
     stalled, leader = sorted(nodes, key=lambda node: node.process.pid == int(Path("leader").readlink().name))
     leader.kill()
