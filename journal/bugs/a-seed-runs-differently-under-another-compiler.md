@@ -10,6 +10,6 @@ Group: base. Kind: failed check. Rank: 5. State: fixed.
 
 **Fix.** It draws them in GCC's order, so recorded seeds keep their runs.
 
-**Test.** `OpenSeed.*`, which run under both compilers
+**Test.** Four tests that expected drawn seeds to fail showed it, under the second compiler. Those seeds now pass, and no test compares the two compilers.
 
 **Cost.** None.

@@ -35,6 +35,15 @@ bool is_out_of_space(World& world) {
          std::ranges::all_of(record->view->members, is_full);
 }
 
+bool is_cut_off_from_a_member(World& world, Machine& machine) {
+  return std::ranges::any_of(world.ledger.record()->view->members, [&](const Member& member) {
+    Machine& other = world.machine_named(member.node.name);
+    return member.alive && other.up() &&
+           !(world.network.passes(*machine.node(), other, other.node()) &&
+             world.network.passes(*other.node(), machine, machine.node()));
+  });
+}
+
 // A sound machine that only holds replicas, if one that may work is bad, and the others are
 // bad too, have a full disk, or are kept out by a partition.
 Machine* find_stand_in(World& world) {
@@ -48,7 +57,7 @@ Machine* find_stand_in(World& world) {
     const std::optional<MachineId> id = record->view->find(machine.name);
     const bool is_member = id && record->view->member(*id).alive;
     if (may_work && machine.defect == Defect::none && !is_member &&
-        world.network.count_partitions() > 0)
+        is_cut_off_from_a_member(world, machine))
       continue;
     if (may_work && machine.defect == Defect::none && machine.disk.full == 0) return nullptr;
     is_any_bad |= may_work && machine.defect != Defect::none;

@@ -48,19 +48,42 @@ class Liveness : public Checker {
 
   // Windows that slide do not wait for the output's replicas, so one commit may need all their
   // pieces. In the seeds that let a replica fetch only one at a time, it is an advance when a slow
-  // disk stores something for the first time, or any disk first gets what another has had.
-  // In other jobs only a slow disk may need that long, if it has to fetch the commit's whole log.
+  // disk stores something for the first time, or first gives another a blob of a log. Between fast
+  // disks, only the second in which such a blob arrived is left out. In other jobs only a slow disk
+  // may need that long, if it has to fetch the commit's whole log.
   void notice_new_pieces() {
-    const detail::Plan& plan = truth_.job.plan;
-    if ((!plan.slide && plan.outputs.empty()) || world_.settings.output_window_bytes > 1) return;
+    if (!fetches_single_pieces()) return;
+    const bool slides = truth_.job.plan.slide.has_value();
+    const auto is_slow = [&](std::size_t one) { return world_.machines[one].disk.slow > 0; };
+    bool has_fetched = false;
     for (const Machine& machine : world_.machines) {
-      if (!plan.slide && machine.disk.slow == 0) continue;
       for (const auto& [hash, blob] : machine.disk.contents()) {
         if (Disk::is_probe(blob.bytes)) continue;
-        std::set<std::size_t>& machines = stored_on_[hash];
-        if (machines.insert(machine.index).second && (machine.disk.slow > 0 || machines.size() > 1))
+        std::set<std::size_t>& holders = stored_on_[hash];
+        if (!holders.insert(machine.index).second) continue;
+        const bool is_fetched_for_log = holders.size() > 1 && !of_checkpoints_.contains(hash);
+        has_fetched = has_fetched || (slides && is_fetched_for_log);
+        if (is_slow(machine.index)
+                ? slides || is_fetched_for_log
+                : slides && is_fetched_for_log && std::ranges::any_of(holders, is_slow))
           advanced_at_ = world_.now();
       }
+    }
+    if (has_fetched) {
+      const Time since = std::max(advanced_at_, truth_.person.calm_since().value_or(advanced_at_));
+      advanced_at_ = std::min<Time>(since + 1s, world_.now());
+    }
+  }
+
+  bool fetches_single_pieces() const {
+    const detail::Plan& plan = truth_.job.plan;
+    return world_.settings.output_window_bytes == 1 && (plan.slide || !plan.outputs.empty());
+  }
+
+  void on_heartbeat(const NodeProcess& /*to*/, const Heartbeat& heartbeat) override {
+    if (!heartbeat.shards || !fetches_single_pieces()) return;
+    for (const Shard& shard : *heartbeat.shards) {
+      for (const Hash blob : truth_.blobs_of(shard)) of_checkpoints_.insert(blob);
     }
   }
 
@@ -127,6 +150,7 @@ class Liveness : public Checker {
 
   std::set<std::pair<NodeInstanceId, NodeInstanceId>> searches_;
   std::map<Hash, std::set<std::size_t>> stored_on_;
+  std::set<Hash> of_checkpoints_;  // All other blobs belong to logs.
   Time searched_at_{};
   Round committed_{};
   Round furthest_{};

@@ -27,7 +27,9 @@ class Notices : public Checker {
 
   void on_status(const CoordinatorStatus& status) override {
     finished_ = std::max(finished_, status.round);
-    expect(status.missing.empty() || !is_undisturbed(), "notices have paused the job");
+    // Two machines that went without a verdict may have had both copies of a shard.
+    expect(status.missing.empty() || !is_undisturbed() || missed_verdicts_ > 1,
+           "notices have paused the job");
   }
 
   void on_call(const WorkerProcess& worker, const Call& call) override {
@@ -43,7 +45,8 @@ class Notices : public Checker {
     }
     const EventCounts& events = world_.events();
     expect(call.kind != Call::Kind::load || !to_keep_.contains(window) || !is_undisturbed() ||
-               events.contains("duplicate") || events.contains("edge-differs"),
+               missed_verdicts_ > 0 || events.contains("duplicate") ||
+               events.contains("edge-differs"),
            "window {} was finished before its machine's notice, and is computed again", window);
   }
 
@@ -58,7 +61,7 @@ class Notices : public Checker {
     }
     // The job takes any other end as a death.
     if (event != "gone:left") has_any_died_ = true;
-    if (event == "gone:too-soon") is_excused_ = true;
+    if (event == "gone:too-soon") ++missed_verdicts_;
     leaving_since_.erase(machine);
   }
 
@@ -76,7 +79,8 @@ class Notices : public Checker {
         if (!after.commit || round_of_window(window) > after.commit->round) to_keep_.erase(window);
       }
     }
-    if (!is_undisturbed()) return;
+    if (!after.may_stop.empty() && missed_verdicts_ > 0) is_excused_ = true;
+    if (!is_undisturbed() || missed_verdicts_ > 0) return;
     expect(after.counters.recoveries == before->counters.recoveries || gives_up_a_window,
            "a notice has cost a recovery");
     if (after.may_stop.empty()) return;
@@ -160,6 +164,7 @@ class Notices : public Checker {
   bool came_before_start_ = false;
   bool is_excused_ = false;
   bool has_any_died_ = false;
+  int missed_verdicts_ = 0;  // Each is a death, which costs a recovery and the unsaved work.
 };
 
 }  // namespace

@@ -418,6 +418,15 @@ TEST(Story, ACoordinatorThatKeepsRestartingLosesTheRole) {
   EXPECT_FALSE(run_seed(80562526449, /*tracing=*/false).violation.has_value());
 }
 
+// Each failed once. Those that showed a bug of the protocol also have a scripted story.
+TEST(Story, SeedsWithDiskTroubleCongestionOrReservesPass) {
+  for (const std::uint64_t seed : std::initializer_list<std::uint64_t>{
+           55007106037, 35945707864, 75945701279, 55008204148, 259304575, 46134302232, 95759302276,
+           45949006983, 5761505836, 5886503125, 75011503040, 75949003253, 45950104484, 75012602032,
+           35951203004, 85014803344, 5077306092})
+    EXPECT_FALSE(run_seed(seed, /*tracing=*/false).violation.has_value()) << seed;
+}
+
 TEST(Story, TheResultDoesNotWaitForAPausedMachineWithAFullDisk) {
   EXPECT_FALSE(run_seed(75750002237, /*tracing=*/false).violation.has_value());
 }
