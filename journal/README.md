@@ -209,7 +209,7 @@ The tables below list every page. [docs/performance.md](../docs/performance.md) 
 | [unknown-versions](unknown-versions.md) | Under an untested xarray or Dask, our reader still reads the files. |
 | [orders-of-sets](orders-of-sets.md) | Sets are sent to a pool in their order, and a resume compares the orders that callbacks can see. |
 | [call-sites](call-sites.md) | A resume knows a job by its lines, its loops' variables and its folder, and computes again when in doubt. |
-| [module-state](module-state.md) | A pool is sent digests of the analyst's modules, and a machine asks for the values that differ from its own import. |
+| [module-state](module-state.md) | Sending a pool all the state of the analyst's modules lost commits, so it gets only their plain settings. |
 
 ## The census
 | page | decision |

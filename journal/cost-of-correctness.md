@@ -30,6 +30,18 @@ The same comparison ran again after the second fixes, and again no difference is
 | `tiny` | 4.69, 5.81, 4.74 | 4.80, 4.76, 4.43 |
 | `trivial` | 0.08, 0.10, 0.09 | 0.08, 0.09, 0.06 |
 
+After the third fixes, the median of `synthetic` was 7% higher, but the ranges overlap. The whole took 57.1 s against 59.1.
+
+| seconds | 66255f74 | 8a160ee5 |
+| --- | --- | --- |
+| `synthetic` | 21.62, 20.66, 23.07 | 22.87, 24.07, 23.12 |
+| `rows` | 2.98, 2.94, 3.10 | 2.89, 3.14, 3.19 |
+| `deflated` | 2.03, 2.01, 1.92 | 1.94, 2.09, 1.88 |
+| `zarr` | 2.06, 2.06, 2.07 | 2.02, 2.10, 2.08 |
+| `commits` | 11.93, 12.48, 13.19 | 11.83, 12.47, 12.46 |
+| `tiny` | 5.24, 5.26, 5.20 | 4.83, 5.21, 4.23 |
+| `trivial` | 0.09, 0.09, 0.09 | 0.08, 0.09, 0.08 |
+
 One catalog differs on purpose. In `rows`, 55 of 11.9 million eddies have another `polarity`, since [that of an eddy on the equator](bugs/polarity-on-the-equator-depends-on-the-blocks.md) no longer depends on rounding.
 All 55 lie within 1.2e-13 degrees of it, and every other column is equal. So each build's catalogs were compared only with its own first.
 
@@ -107,3 +119,38 @@ Not measured. One more durable ledger write as a job with outputs begins on node
 ### The library's calls
 
 `combine="mean"` reads two more layers of cells for each block. A call spends about 20 ms more for each array of Dask of which the script computes a part.
+
+## Other costs of the fixes after 5ae7892d
+
+### Publishing and appending
+
+Not measured. An append to an existing record reads the header of every file that it is given. Each job with outputs writes one more small file, and each append of `compute` one more durable note. Both holders remove the lasting copy.
+On separate machines, a resumed script reads one ledger for each job to come at each append that finds more after its part.
+A machine that stalls through a job which replaces or extends an earlier job's output exits with 1, and does not rejoin as promises 37 and 55 say. It could give a wrong answer.
+
+### Pools, scripts and resuming
+
+- A client compiles a Numba function that names a variable once more.
+- On separate machines, each job of the analyst's code writes two empty files, with one sync.
+- A script that skips jobs inside `while left:`, or a countdown, has the finished ones after them computed again, and its unfinished one needs `--any-order`. On separate machines it is refused. What is left does not say which member is meant.
+
+### Faults and saved work
+
+None was timed.
+- A pool of two that loses a machine before such input is saved, and a job that has only a commit that is set aside and only later machines, now wait for a person.
+- A leaver that cannot hand its replicas over in time is a death, about a sixth of the grace later than its leaving was.
+- While other disks are full, a real flaw fails the job four recoveries later.
+- Each worker also works out the links of its blocks' neighbors, once.
+- Without locks across hosts, a resume waits 2 s longer if a later job died elsewhere.
+- After a very quick takeover a redo comes up to 2 s later, and after a stall so may the end of a job with one working disk.
+- The record's format changes (a list of lasting copies that are set aside), which concerns only unfinished jobs.
+
+### Memory and slow links
+
+- A job whose rounds wait for every machine is slowed to the pace of one that joins again over a slow link: from nine rounds a second to about one in 100 s, with a round trip of 8 s and a commit in each round.
+- In a partition of over 20 s, one try to connect in about 14 is reported as failed after 9 s in place of 1.5.
+- A job whose remote readers exceed `--memory` is refused, where it used to finish if the host had the memory.
+
+### The library's calls
+
+`combine="mean"` computes a block once more for each merged dimension. A call on a new or remote store searches the script's objects once, and a pool's client reads its coordinates too.

@@ -177,7 +177,7 @@ This page says what has become of each. Where it says that no fix is possible, t
 | A job on another line takes an unfinished one's commit | Reproduced. Fixed |
 | A loop's variable that holds itself | Reproduced. Fixed |
 | pools: a global that changed after Numba compiled, a filled cache, a hard mask | All reproduced. The first is refused, unless Numba loaded it from its cache on disk, and the mask is sent. Sending the cache made new wrong answers and was undone; open with its test |
-| pools: an alias of a module's list keeps the old one | Reproduced. Fixed |
+| pools: an alias of a module's list keeps the old one | Reproduced. Its fix lost commits and was undone; open with its test |
 | pools: a set in `attrs`, or behind `dask.delayed` | Both reproduced. Fixed |
 | pools: `cached_property`, `singledispatch`, `query` | All reproduced. Fixed |
 | A closed call on `ds[list(a_set)]` | Reproduced. Open with its test |
@@ -216,3 +216,4 @@ These were seen once, or follow from the code, but no test reproduces them relia
 | --- | --- |
 | losses | One trial on 44 machines, on a badly overloaded host, stayed paused. The same seed had passed before. |
 | resuming | Two nodes were killed in a loop of `compute(append_dim=)` that repeats a call, and both resumes exited with 2. That was so in 3 of 10 runs at 928a3d6a, and in none of 9 on later code. The cause was not found. |
+| buckets | `test_valid_keys_outlast_a_failed_renewal` failed once at a load of 130, and then passed 36 times. Its keys last 8 s, and had probably expired when their renewal failed. |

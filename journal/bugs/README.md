@@ -5,7 +5,7 @@ the attempts that failed, its test, what a reviewer tried against the fix, and t
 and by how likely a user is to meet it.
 The open ones are the [known issues](../../README.md#known-issues). `tools/bug_index.py` writes this page.
 
-Of 1027 bugs, 998 are fixed and 29 are open.
+Of 1036 bugs, 998 are fixed and 38 are open.
 
 ## A replica counts only on evidence, and a job is done only when its own output is published
 
@@ -101,6 +101,7 @@ Of 1027 bugs, 998 are fixed and 29 are open.
 | --- | --- | --- | --- |
 | [A new or remote store is refused if the script has changed its dates and let go of the Dataset](a-new-store-with-dates-of-the-scripts-own-is-refused.md) | broken promise | 3 | open |
 | [A replaced store passes if the script has reduced its dates away, and kept nothing that has them](a-replaced-store-passes-if-nothing-remembers-its-dates.md) | unnoticed change | 3 | open |
+| [Python reads another object in place of one whose key has brackets](a-url-with-brackets-is-expanded-twice.md) | wrong answer | 5 | open |
 | [After a killed append, a store in a bucket is refused if xarray has opened it](an-unsettled-store-is-refused-through-xarray.md) | broken promise | 5 | open |
 | [After arithmetic or a renaming, the census took nominal axes, or another field's map, for the grid](a-computed-dataset-falls-back-to-nominal-axes.md) | wrong answer | 1 | fixed |
 | [A pool reads the file that has replaced an open one](a-pool-reads-the-file-that-replaced-an-open-one.md) | wrong answer | 1 | fixed |
@@ -412,6 +413,7 @@ Of 1027 bugs, 998 are fixed and 29 are open.
 | [Two outputs that are one file fail only after the job has run](two-outputs-behind-a-link-fail-late.md) | broken promise | 3 | fixed |
 | [Two runs with one secret removed each other's drafts for ever](two-runs-with-one-secret-remove-each-others-drafts.md) | hang | 3 | fixed |
 | [A field that is written with the `attrs` of a packed variable is unpacked twice](written-field-is-unpacked-twice.md) | wrong answer | 3 | fixed |
+| [An append in a bucket takes the rows of another record](an-append-in-a-bucket-takes-the-rows-of-another-record.md) | lost data | 4 | fixed |
 | [A CSV in a bucket is published without a note that is too long](a-csv-in-a-bucket-loses-a-long-note.md) | broken promise | 5 | fixed |
 | [A Parquet catalog that begins before 1582 cannot be extended past that year](a-parquet-record-cannot-be-extended-past-1582.md) | broken promise | 5 | fixed |
 | [Parquet in a bucket cannot be extended if its name ends in a slash](parquet-with-a-closing-slash-is-not-extended.md) | broken promise | 5 | fixed |
@@ -422,17 +424,22 @@ Of 1027 bugs, 998 are fixed and 29 are open.
 | --- | --- | --- | --- |
 | [A pool refuses a waiting call if a hard link to a loaded library is made or removed](a-hard-link-to-a-library-refuses-a-waiting-call.md) | lesser fault | 3 | open |
 | [A pool computes afresh what the client has in a cache](a-pool-computes-what-the-client-has-cached.md) | wrong answer | 3 | open |
+| [A pool misses a setting that is read indirectly, if its module also holds other state](a-pool-misses-a-setting-beside-a-large-table.md) | wrong answer | 3 | open |
+| [A set in a wrapped or fused task of Dask has another order on a pool](a-set-in-a-wrapped-task-has-another-order-on-a-pool.md) | wrong answer | 3 | open |
 | [A set of strings that a callback makes itself has another order on a pool, and in a resume](a-set-that-a-callback-makes-has-another-order.md) | unnoticed change | 3 | open |
 | [An undeclared file that is edited during a launch is not noticed](an-undeclared-file-that-is-edited-during-a-launch-is-not-noticed.md) | unnoticed change | 3 | open |
 | [A resume confuses two jobs with one fingerprint if the program skips the first](jobs-with-one-fingerprint-are-confused-if-one-is-skipped.md) | wrong answer | 3 | open |
 | [A call on variables in the order of a set is not resumed](a-call-on-variables-in-the-order-of-a-set-is-not-resumed.md) | broken promise | 4 | open |
 | [A pool gives other last bits for a field of a packed record](a-pool-aligns-a-field-of-a-packed-record.md) | broken promise | 4 | open |
+| [A pool refuses a helper that Numba has compiled for a caller outside the job](a-pool-refuses-a-helper-that-was-compiled-for-another-caller.md) | broken promise | 4 | open |
+| [A resume takes an unchanged job of some loops for another](a-resume-takes-a-job-of-some-loops-for-another.md) | broken promise | 4 | open |
 | [Only one machine knew which file a finished job had read, and another gave the old result](a-finished-jobs-notes-were-known-to-one-machine.md) | wrong answer | 1 | fixed |
 | [A resume gives a job the result of one that the script has skipped](a-job-gets-the-result-of-a-skipped-one.md) | wrong answer | 1 | fixed |
 | [A machine whose ledger is mounted late passes for one of the first launch](a-late-mount-gives-the-ticket-of-the-first-launch.md) | wrong answer | 1 | fixed |
 | [A new field of `job.json` made the last release's stores look damaged](a-new-field-makes-an-old-store-look-damaged.md) | broken promise | 1 | fixed |
 | [A pool has two copies of a module's object](a-pool-has-two-copies-of-a-modules-object.md) | wrong answer | 1 | fixed |
 | [A pool runs a module that has changed since the client loaded it](a-pool-runs-code-that-the-client-has-not-loaded.md) | wrong answer | 1 | fixed |
+| [A pool drops a job's commits when a later machine asks for a module's value](a-pool-sends-a-begun-job-anew.md) | lost data | 1 | fixed |
 | [A pool gives each variable the mean of another](a-pool-walks-a-set-in-another-order.md) | wrong answer | 1 | fixed |
 | [A pool's answer freezes the variables of the script's class](a-pools-answer-replaces-the-methods-of-a-class.md) | wrong answer | 1 | fixed |
 | [A requeue counts `BLOCKWORK_UNCHANGED=1` again](a-requeue-counts-the-word-in-the-environment-again.md) | wrong answer | 1 | fixed |
@@ -537,7 +544,6 @@ Of 1027 bugs, 998 are fixed and 29 are open.
 | [A pool compiles a function of Numba with other values than the client did](a-pool-compiles-a-function-with-other-values.md) | wrong answer | 3 | fixed |
 | [A pool copies a value that a callback compares by its identity](a-pool-copies-a-value-that-is-compared-by-identity.md) | wrong answer | 3 | fixed |
 | [A pool drops an attribute that the script has set on a DataFrame](a-pool-drops-an-attribute-of-a-table.md) | wrong answer | 3 | fixed |
-| [A pool misses a setting that is read indirectly, if its module also holds other state](a-pool-misses-a-setting-beside-a-large-table.md) | wrong answer | 3 | fixed |
 | [A pool refuses a subclass of DataFrame that has `_metadata`](a-pool-refuses-a-subclass-of-dataframe.md) | broken promise | 3 | fixed |
 | [A pool softens a hard mask](a-pool-softens-a-hard-mask.md) | wrong answer | 3 | fixed |
 | [On a busy host, a returning machine's report still stopped a sound C++ job](a-question-to-the-trials-that-comes-in-parts-stops-a-sound-job.md) | broken promise | 3 | fixed |
@@ -592,6 +598,7 @@ Of 1027 bugs, 998 are fixed and 29 are open.
 | [On separate machines, a script cannot be resumed if a job has written what it read from a record between two appends](a-job-that-writes-between-two-appends-is-not-resumed.md) | broken promise | 4 | open |
 | [A machine that is paused inside `compute(append_dim=)` quits, with false advice](a-machine-that-is-paused-inside-an-append-quits.md) | broken promise | 4 | open |
 | [A script whose appends draw one map cannot be resumed once that is deleted](a-deleted-map-bars-the-resume-of-a-script-of-appends.md) | broken promise | 5 | open |
+| [A resumed script that has only repeated an early part of a record may not read it](a-resume-that-repeats-an-early-part-is-refused.md) | broken promise | 5 | open |
 | [A stalled writer of a dropped start replaced the output](a-stalled-writer-of-a-dropped-start-replaces-the-output.md) | wrong answer | 1 | fixed |
 | [The resume that nodes advised ran a program's first job on the commit of its second](advised-resume-of-a-later-job-runs-the-first-on-its-commit.md) | wrong answer | 1 | fixed |
 | [A new run was given the results in an earlier run's `--jobs-dir`](an-old-jobs-dir-feeds-a-new-run.md) | wrong answer | 1 | fixed |
@@ -786,6 +793,7 @@ Of 1027 bugs, 998 are fixed and 29 are open.
 | --- | --- | --- | --- |
 | [A healthy machine whose link is full of input may be evicted as slow](a-link-that-is-full-of-input-counts-as-slow.md) | broken promise | 3 | open |
 | [A standby that is paused for a moment loses the coordinator's role to the next in line](a-paused-standby-loses-the-role-to-the-next-in-line.md) | broken promise | 3 | open |
+| [One bad machine fails the job while the disks of the others are full](one-bad-machine-fails-a-job-whose-other-disks-are-full.md) | broken promise | 3 | open |
 | [A damaged register is taken for a ledger that does not answer](a-damaged-register-is-waited-for.md) | broken promise | 4 | open |
 | [A job still says "paused" while it restores blocks from a machine on probation](a-job-says-paused-while-it-restores-from-a-machine-on-probation.md) | lesser fault | 4 | open |
 | [A machine that stays bad fails the job if the disks of all others stay full](a-machine-that-stays-bad-fails-a-job-whose-other-disks-stay-full.md) | broken promise | 4 | open |
@@ -871,7 +879,6 @@ Of 1027 bugs, 998 are fixed and 29 are open.
 | [Machines never joined over a round trip of two seconds](machines-never-join-over-a-round-trip-of-two-seconds.md) | broken promise | 3 | fixed |
 | [The machines outlived a launcher that was stopped while its job was published](machines-outlive-a-launcher-that-is-stopped-while-it-publishes.md) | broken promise | 3 | fixed |
 | [No resume completes a job that died in `finish`, if each finds new disks](no-resume-completes-a-job-whose-refused-result-is-lost.md) | broken promise | 3 | fixed |
-| [One bad machine fails the job while the disks of the others are full](one-bad-machine-fails-a-job-whose-other-disks-are-full.md) | broken promise | 3 | fixed |
 | [After SIGTERM, a job on one machine said that work was lost which it had saved](one-machine-says-that-saved-work-is-lost.md) | broken promise | 3 | fixed |
 | [A worker reopened the engine's own file read-only](own-file-is-reopened-as-the-programs.md) | broken promise | 3 | fixed |
 | [A pause of a minute while etcd started failed the job](pause-while-etcd-starts-fails-the-job.md) | broken promise | 3 | fixed |
@@ -911,7 +918,9 @@ Of 1027 bugs, 998 are fixed and 29 are open.
 | --- | --- | --- | --- |
 | [`groupby_bins` fails on a block of `apply` whose values all lie beyond the bins](groupby-bins-fails-on-a-block-beyond-the-bins.md) | broken promise | 3 | open |
 | [HDF5 crashes if a NetCDF file with text is opened beside a lazy result](hdf5-crashes-if-a-file-with-text-is-opened-twice.md) | crash | 3 | open |
+| [A step loads the 2-D coordinates of every DataArray in a callback's list](a-list-of-days-loads-all-their-maps.md) | broken promise | 4 | open |
 | [`Job.label` of an array in the state takes the north fold of another variable](label-by-name-takes-the-fold-of-another-variable.md) | wrong answer | 4 | open |
+| [`Job.label` is refused if its callback's file has variables on other points](label-is-refused-for-the-other-points-of-a-file.md) | broken promise | 4 | open |
 | [`combine=operator.add` kept only the years that all blocks had](a-combining-function-drops-labels.md) | wrong answer | 1 | fixed |
 | [A step of Dask that was named `transpose` was left out](a-dask-step-named-transpose-is-skipped.md) | wrong answer | 1 | fixed |
 | [A death changes the last digits of sums over an array whose axes were moved](a-death-changes-the-bits-of-a-transposed-state.md) | wrong answer | 1 | fixed |
