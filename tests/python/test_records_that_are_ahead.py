@@ -250,3 +250,28 @@ def test_jobs_on_what_appends_return_are_computed_again_on_separate_machines(job
 def test_so_is_one_that_has_an_output(jobs):
     body = "twice = [bw.compute(2 * append(day), f'{day}.nc') for day in (0, 1)]\nfail_once()\nprint(twice[0].values)"
     assert resumed_on_nodes(jobs, body) == "[2.]\n"
+
+
+@pytest.mark.long
+@pytest.mark.known_issue("a-stalled-machine-jumps-to-a-later-job")
+def test_a_stalled_machine_does_not_take_the_result_of_a_later_job_on_the_record(jobs):
+    Path("script.py").write_text(HEAD + """
+import time
+append(0)
+try:
+    os.symlink(str(os.getpid()), "leader")
+except FileExistsError:
+    while not os.path.exists("replaced"): time.sleep(.05)
+totals = []
+for day in 0, 1:
+    if day: append(day)
+    totals.append(int(bw.reduce(bw.open("out.nc", "sst"), "sum")))
+if not os.path.exists("replaced"):
+    os.symlink(".", "replaced")
+    time.sleep(600)
+print(*totals)""")
+    nodes = start_nodes(jobs)
+    wait_until(Path("replaced").exists, lambda: [node.stderr for node in nodes])
+    stalled, leader = sorted(nodes, key=lambda node: node.process.pid == int(Path("leader").readlink().name))
+    leader.kill()
+    assert stalled.wait() != 0 or stalled.stdout == "1 3\n"
