@@ -5,7 +5,7 @@ the attempts that failed, its test, what a reviewer tried against the fix, and t
 and by how likely a user is to meet it.
 The open ones are the [known issues](../../README.md#known-issues). `tools/bug_index.py` writes this page.
 
-Of 1036 bugs, 998 are fixed and 38 are open.
+Of 1037 bugs, 998 are fixed and 39 are open.
 
 ## A replica counts only on evidence, and a job is done only when its own output is published
 
@@ -595,6 +595,7 @@ Of 1036 bugs, 998 are fixed and 38 are open.
 | --- | --- | --- | --- |
 | [A resumed script's own code reads ahead in a record that it has extended](a-resumed-script-reads-ahead-in-a-record-of-compute.md) | wrong answer | 2 | open |
 | [SIGTERM to every process loses the work since the last commit if callbacks run programs](sigterm-to-every-process-loses-work-if-callbacks-run-programs.md) | broken promise | 2 | open |
+| [A machine that stalls in a loop of appends takes the result of a later job on the record](a-stalled-machine-jumps-to-a-later-job.md) | wrong answer | 3 | open |
 | [On separate machines, a script cannot be resumed if a job has written what it read from a record between two appends](a-job-that-writes-between-two-appends-is-not-resumed.md) | broken promise | 4 | open |
 | [A machine that is paused inside `compute(append_dim=)` quits, with false advice](a-machine-that-is-paused-inside-an-append-quits.md) | broken promise | 4 | open |
 | [A script whose appends draw one map cannot be resumed once that is deleted](a-deleted-map-bars-the-resume-of-a-script-of-appends.md) | broken promise | 5 | open |

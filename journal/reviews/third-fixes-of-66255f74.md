@@ -12,8 +12,8 @@
 | The fixes to outputs | 928a3d6a | 11, of which 6 were |
 | The fixes to the library and grids | 928a3d6a | 11, of which 7 were |
 | The fixes to the engine | 928a3d6a | 4, all made by the fixes. It only read dddcb15a and cb056f42 |
-| The repairs of those to pools, resuming and the library | 08549de1 | @PY@ |
-| The repairs of those to outputs and the engine | 08549de1 | @OUT@ |
+| The repairs of those to pools, resuming and the library | 08549de1 | 16, of which 13 were made by the repairs. Two of those lost commits |
+| The repairs of those to outputs and the engine | 08549de1 | 9, of which 3 were made by the repairs, and 4 were fixed bugs that had come back. It only read e058d9d6 and 55c57444 |
 
 What was changed after 08549de1 has had no independent check. Three fixes were undone, since they did more harm than their bugs: sending a pool the caches, sending it all the state of modules, and stopping a job for the size of a merge's result.
 
