@@ -12,6 +12,8 @@ Group: library. Kind: wrong answer. Rank: 1. State: fixed.
 A function that labels its result itself, as `concat` does, gets the whole results.
 Filling the missing labels with NaN would spoil every sum, and a neutral value is not known for a function.
 
+**Cost.** Results whose labels differ are indexed and joined at each merge. That was not timed.
+
 **Test.** `test_apply_labels.py::test_a_function_keeps_the_labels_and_the_nan_of_all_blocks`, the two after it, and `test_against_xarray.py`
 
 **Review.** An independent check broke our first version in four ways, which are mended and tested. It carried over a station that a block had dropped with `dropna`, and so gave a partial sum, as `"sum"` always had. That is now refused.

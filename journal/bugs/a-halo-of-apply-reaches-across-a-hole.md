@@ -10,4 +10,6 @@ Group: library. Kind: wrong answer. Rank: 1. State: fixed.
 
 **Fix.** It refuses a `depth` along such an axis, as `Job.like` does, and prints the `roll` or `isel` to give. It cannot choose: the function on the whole field would cross the hole, and no halo may.
 
+**Cost.** Such a call is refused until the field is rolled or cut.
+
 **Test.** `test_apply_labels.py::test_no_halo_reaches_across_a_hole`

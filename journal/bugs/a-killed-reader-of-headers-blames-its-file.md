@@ -10,4 +10,6 @@ Group: input. Kind: broken promise. Rank: 3. State: fixed.
 
 **Fix.** A reader that was ended by SIGKILL, SIGTERM or SIGHUP is started again, as a deadlocked one is. If that keeps happening, the job fails without blaming the file.
 
+**Cost.** The header is read again.
+
 **Test.** `Forked.AKilledReaderIsStartedAgainAndRepeatsNoResult`, `Forked.OnlyACrashIsBlamedOnTheFile`

@@ -10,4 +10,6 @@ Group: progress. Kind: lesser fault. Rank: 3. State: fixed.
 
 **Fix.** In a1eff72e. The record has the round from which its lineage began, and the words go by that. That commit follows the failed run, and explains it, but without the log we cannot prove that this assertion was the one. The test is unchanged.
 
+**Cost.** The record has one more field, which concerns only unfinished jobs.
+
 **Test.** `Status.AJobThatWentBackToItsInputSaysSoAlthoughItHasCommittedSince`

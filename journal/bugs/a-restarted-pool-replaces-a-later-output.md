@@ -10,4 +10,6 @@ Group: output. Kind: lost data. Rank: 1. State: fixed.
 
 **Fix.** The old job fails by [the log of editions](../editions.md). If it had not begun, and its client is gone, machines that come later do not start it.
 
+**Cost.** A waiting job whose client is gone must be sent again after all machines were replaced.
+
 **Test.** `test_rival_jobs.py::test_a_pool_that_is_started_again_keeps_a_later_catalog`

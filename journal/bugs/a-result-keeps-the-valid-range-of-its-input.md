@@ -10,4 +10,6 @@ Group: library. Kind: wrong answer. Rank: 1. State: fixed.
 
 **Fix.** Values lose all attributes of their storage, by one list. Stored numbers, and the fields of `write_field`, keep a range only if every cell lies within it. See [the design](../encoding-outputs.md).
 
+**Cost.** Most outputs no longer have a valid range. A program that reads that attribute must take it from the input.
+
 **Test.** `test_encodings.py::test_a_range_of_the_input_hides_no_result`, `test_encodings.py::test_stored_numbers_keep_their_range_if_it_is_true`, `test_encodings.py::test_write_field_refuses_a_range_that_its_cells_contradict`

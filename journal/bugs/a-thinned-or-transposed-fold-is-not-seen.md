@@ -10,4 +10,6 @@ Group: input. Kind: wrong answer. Rank: 2. State: fixed.
 
 **Fix.** A side is a fold if parts of it face each other within about a cell. The outer columns are searched too, if they reach north of 45 degrees. Such grids need `--fold-is-edge`.
 
+**Cost.** Such grids now need that option.
+
 **Test.** `test_north_fold.py::test_a_fold_is_seen_after_a_stride_and_along_a_column`

@@ -10,4 +10,6 @@ Group: output. Kind: wrong answer. Rank: 2. State: fixed.
 
 **Fix.** Bytes are written with filling off, which frees that number. A wider integer that equals it is refused, unless it is unchanged from a NetCDF file, where it was missing too. See [the design](../encoding-outputs.md).
 
+**Cost.** A call that computes such an integer is refused.
+
 **Test.** `test_encodings.py::test_no_value_becomes_the_default_fill_of_netcdf`

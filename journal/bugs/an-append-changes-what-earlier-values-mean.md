@@ -10,4 +10,6 @@ Group: output. Kind: wrong answer. Rank: 1. State: fixed.
 
 **Fix.** The record's attributes stay. A conflict of meaning is refused by name, and a range that the parts do not share is dropped. See [the design](../encoding-outputs.md).
 
+**Cost.** An append with such a conflict is refused.
+
 **Test.** `test_encodings.py::test_a_conflict_of_meaning_is_refused_by_name`, `test_encodings.py::test_the_records_attributes_stay_but_for_a_range_that_the_new_part_lacks`

@@ -10,6 +10,8 @@ Group: output. Kind: lost data. Rank: 1. State: fixed.
 
 **Fix.** The note lists the record's times. Every snapshot that a job makes again must be among those of its files.
 
+**Cost.** The note's format gains the list of times, so it grows with the record. Notes of format 1 are still read.
+
 **Test.** `test_appended_dates.py::test_a_record_is_begun_anew_only_from_files_that_have_all_its_days`, `test_a_day_that_is_missing_among_those_read_again_is_named`
 
 **Review.** A check of the fix found three gaps, each of which is closed. Files without dates still passed for the whole record; they must now be the same files. Snapshots whose dates an older note lacks were not counted.

@@ -10,4 +10,6 @@ Group: output. Kind: lesser fault. Rank: 3. State: fixed.
 
 **Fix.** Such a date is refused, unless the record is out of order already. See [the design](../encoding-outputs.md).
 
+**Cost.** A part that comes late cannot be appended.
+
 **Test.** `test_encodings.py::test_a_date_before_the_end_of_the_record_is_refused`

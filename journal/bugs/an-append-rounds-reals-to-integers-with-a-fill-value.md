@@ -10,4 +10,6 @@ Group: output. Kind: wrong answer. Rank: 2. State: fixed.
 
 **Fix.** `compute` lists such variables in `blockwork_settings`, and an append widens all others.
 
+**Cost.** `blockwork_settings` gains an entry.
+
 **Test.** `test_encodings.py::test_only_a_type_that_was_asked_for_rounds_a_later_part`

@@ -10,4 +10,6 @@ Group: output. Kind: lost data. Rank: 1. State: fixed.
 
 **Fix.** The record's stored numbers are copied. Only the new part is encoded, and another encoding is refused. See [the design](../encoding-outputs.md).
 
+**Cost.** An append can no longer change the encoding of its record.
+
 **Test.** `test_encodings.py::test_a_record_keeps_the_encoding_of_its_dates`

@@ -10,4 +10,6 @@ Group: library. Kind: wrong answer. Rank: 1. State: fixed.
 
 **Fix.** A periodic dimension that is not divided must be named in `depth`.
 
+**Cost.** A call that leaves it out is refused.
+
 **Test.** `test_apply_labels.py::test_periodic_is_not_ignored_on_a_dimension_without_a_depth`

@@ -10,4 +10,6 @@ Group: input. Kind: wrong answer. Rank: 1. State: fixed.
 
 **Fix.** Digits that spell a date have the rule of a year, so they are refused if both readings are possible. A year of one or two digits is refused unless the record begins before the year 1000.
 
+**Cost.** Such a selection is refused until it is written with dashes.
+
 **Test.** `test_census_times.py::test_a_date_without_dashes_is_not_taken_for_a_number`

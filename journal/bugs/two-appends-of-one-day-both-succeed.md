@@ -10,4 +10,6 @@ Group: output. Kind: lost data. Rank: 1. State: fixed.
 
 **Fix.** A job knows its own output by [the log of editions](../editions.md). A census also notes a digest of its input, and plans to repeat the last append only if that is equal.
 
+**Cost.** The note's format gains the digest. One of two colliding appends fails, and must be run again.
+
 **Test.** `test_rival_jobs.py::test_the_same_days_with_other_currents_are_another_jobs`, `test_calls_of_the_library_with_other_values`, `test_a_node_does_not_take_other_currents_for_the_last_append`
