@@ -10,7 +10,7 @@ This page says what has become of each. Where it says that no fix is possible, t
 | E1, E2, E12, E15, E26 | Fixed, each with a test |
 | D7 | Dates of earlier snapshots are now compared. For their cells no fix is possible under promise 135 (an append reads no earlier cells); sizes and times would refuse restored archives |
 | D11 | No fix is possible: the first release left no record of unanswered copies, and refusing all of its stores would break the promise that they can be replaced |
-| an output inside a Parquet folder is refused late | Fixed for outputs. `--dir` there was not tried |
+| an output inside a Parquet folder is refused late | Fixed, for `--dir` too |
 | a large edited file in a bucket passes at the start | By reading only: the writer reads it in full before it replaces it, so nothing is lost |
 | float32 -0.0 is printed as 0 in a CSV | Left. The values are equal, and promise 158 fixes a catalog's bytes |
 | four finds of the check of the fixes (killed remake, a writer of 66255f74, old labels, no dates) | Fixed, each with a test; their scripts give 0 |
@@ -31,7 +31,7 @@ This page says what has become of each. Where it says that no fix is possible, t
 | `bw.measure` does not compare scalar times | left, by reading: as in xarray's arithmetic, and a field of a later day is a fair thing to measure. Its table has no date |
 | A CSV prints a float32 of -0.0 as 0 | left, by reading: the numbers are equal, and `decimal.hpp` says that it is intended |
 | Zarr turns the attributes `False` and NaN into text | left, and now in compute.md: JSON has no NaN, and outputs have NetCDF's types of attribute, which lack booleans |
-| An output inside another is refused only after the work | fixed for outputs. `--dir` inside an output was not tried |
+| An output inside another is refused only after the work | fixed, for `--dir` too |
 | `paper.py` takes the wrong cells across the seam | changed to wrap its longitudes. Its test has no seam |
 | **The census and its input** | |
 | E10, E11, E13, E28 | Fixed. E28 is tested on the class that runs the reader, and not on a whole job |

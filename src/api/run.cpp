@@ -47,9 +47,25 @@ void refuse_shared_files(const Outputs& outputs) {
   }
 }
 
+// An output is replaced whole, so it cannot hold the job's own files.
+void refuse_dir_in_output(const Outputs& outputs, const std::string& dir) {
+  if (dir.empty()) return;
+  std::error_code unknown;
+  const std::string job = weakly_canonical(std::filesystem::absolute(dir), unknown) / "";
+  for (const std::shared_ptr<Output>& output : outputs) {
+    if (output->path().find("://") != std::string::npos) continue;
+    const std::string place =
+        weakly_canonical(std::filesystem::absolute(output->path()), unknown) / "";
+    if (unknown || !job.starts_with(place)) continue;
+    throw BadInput(fmt::format("the job's directory {} lies in its output {}: give another --dir",
+                               dir, output->path()));
+  }
+}
+
 // A job that is being resumed may have nothing left to write, so then the objections are returned.
 Protected check_outputs(const detail::Plan& plan, const RunOptions& options) {
   refuse_shared_files(plan.outputs);
+  refuse_dir_in_output(plan.outputs, options.dir);
   const Provenance provenance = detail::provenance_of(plan, options);
   Protected found;
   for (std::size_t i = 0; i < plan.outputs.size(); ++i) {

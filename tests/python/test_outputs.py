@@ -304,6 +304,17 @@ def test_two_outputs_that_are_one_file_are_refused_before_the_job_starts(tmp_pat
         job.run(processes=1, dir=tmp_path / "job")
 
 
+@pytest.mark.parametrize("folder", ["out.zarr", "out.zarr/", "out.zarr/job", "here/out.zarr/job"])
+def test_a_directory_in_the_jobs_output_is_refused_before_the_job_starts(tmp_path, folder):
+    (tmp_path / "here").symlink_to(".")
+    job = job_of_ones()
+    job.write_field(tmp_path / "out.zarr", cells=lambda own: own)
+    with pytest.raises(bw.BadInput, match="lies in its output"):
+        job.run(processes=1, dir=f"{tmp_path}/{folder}")
+    job.run(processes=1, dir=tmp_path / "out.zarr.job")
+    assert xr.open_zarr(tmp_path / "out.zarr").cells.sum() == 4
+
+
 def test_a_small_result_is_written_although_zarr_is_set_to_version_2(tmp_path):
     with zarr.config.set(default_zarr_format=2):
         bw.reduce(xr.DataArray([1., 2.], dims="x", name="cells"), "max", output=tmp_path / "out.zarr", processes=1,
