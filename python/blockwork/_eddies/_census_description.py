@@ -83,6 +83,15 @@ def used_names(dataset: Any, named: Collection[str]) -> list[str]:
     return [name for name in variables if name in wanted or (name in axes and variables[name].dims == (name,))]
 
 
+def dates_beside_axes(dataset: Any, fields: Collection[str]) -> dict[str, Any]:
+    """The variables among which the census looks for the dates of fields whose own axes have none."""
+    variables = dataset.variables
+    dates = {name: one for name, one in variables.items() if one.ndim < 2 and _holds_dates(one)}
+    undated = {(axis,) for field in fields for axis in variables[field].dims[:-2] if axis not in dates}
+    lacks_dates = any(dates.keys().isdisjoint(variables[field].dims) for field in fields)
+    return {name: one for name, one in dates.items() if one.dims in undated or (lacks_dates and one.size == 1)}
+
+
 def open_file(path: str, **options: Any) -> Any:
     with warnings.catch_warnings():
         warnings.simplefilter("ignore")  # whatever opening it has to say, it has said once
@@ -117,7 +126,7 @@ class Description:
                         if name not in self._fields}
         self._repeated = {name: variables[name] for name, kept in self._others.items()
                           if kept is not variables[name] and _is_coordinate(name, kept)}
-        self._others |= self._dates_beside_axis()
+        self._others |= dates_beside_axes(dataset, self._fields)
         self._place(self._others, must_tell_stagger=not (options.get("stagger") or options.get("ssh")))
 
     def _without_repeats(self, name: str, variable: Any) -> Any:
@@ -126,14 +135,6 @@ class Description:
         is_repeated = variable.ndim > 2 and variable.shape[0] > 1 and variable.dims[:1] in leading and (
             _is_coordinate(name, variable) or all(variable[0].equals(variable[i]) for i in range(1, len(variable))))
         return variable[0] if is_repeated else variable
-
-    def _dates_beside_axis(self) -> dict[str, Any]:
-        """The coordinates that give the dates of an axis of time which has none of its own."""
-        variables = self._dataset.variables
-        undated = {axis for field in self._fields for axis in variables[field].dims[:-2]
-                   if axis not in variables or not _holds_dates(variables[axis])}
-        return {name: variables[name] for name in self._dataset.coords
-                if variables[name].dims in [(axis,) for axis in undated] and _holds_dates(variables[name])}
 
     def _refuse_moving_coordinates(self) -> None:
         """As the census would the files. Models write NaN, 0 or -1 for the tiles that they leave out."""
@@ -212,7 +213,8 @@ class Description:
 
     def _headers(self, variables: dict[str, Any]) -> list[tuple[tuple, Cells]]:
         """For each variable of one file: its name, dimensions, shape, type and attributes; and its cells."""
-        dates = " ".join(str(name) for name, one in variables.items() if _is_axis(name, one) and one.dims != (name,))
+        dates = " ".join(str(name) for name, one in variables.items()
+                         if _is_axis(name, one) and one.dims != (name,) and name in self._dataset.coords)
         headers = []
         for name, variable in sorted(variables.items(), key=lambda item: not _is_axis(*item)):
             cells = self._cells_of(name, variable)

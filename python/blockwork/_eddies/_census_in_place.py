@@ -9,8 +9,10 @@ import os
 from collections.abc import Collection
 from typing import Any
 
+import numpy as np
+
 from .._reading import _versions
-from ._census_description import VELOCITIES, open_file, used_names
+from ._census_description import VELOCITIES, dates_beside_axes, open_file, used_names
 from .._reading._lazy import NOT_RECOGNISED, require
 from .._reading._packing import is_packed_alike
 from .._reading._xarray import _array_in_file
@@ -62,16 +64,35 @@ def _is_decoded_alike(ours: Any, theirs: Any) -> bool:
     return is_packed_alike(ours.attrs | ours.encoding, theirs.attrs | theirs.encoding)
 
 
-def _is_joined_axis(axis: Any, paths: list[str]) -> bool:
-    """Whether these files have the coordinate's values, one part after another."""
+def _is_joined(name: str, ours: Any, paths: list[str]) -> bool:
+    """Whether these files have the values of a scalar or of one axis, one part after another."""
+    def flat(variable: Any) -> Any:
+        return variable.to_base_variable().set_dims(ours.dims or "_") if variable.ndim == 0 else variable
+
     start = 0
     for path in paths:
         with open_file(path) as file:
-            part = file.variables[axis.dims[0]]
-            if not part.equals(axis[start:start + part.size]):
+            part = flat(file.variables[name])
+            if not part.equals(flat(ours)[start:start + part.size]):
                 return False
             start += part.size
-    return start == axis.size
+    return start == ours.size
+
+
+def _grid_mappings(dataset: Any, field: str) -> dict[Any, Any]:
+    """The attributes of each variable that may be the field's."""
+    named = _grid_mapping_of(dataset.variables[field]).replace(":", " ").split()
+    return {name: one.attrs for name, one in dataset.variables.items()
+            if one.ndim < 2 and (name in named or "grid_mapping_name" in one.attrs)}
+
+
+def _grid_mapping_of(variable: Any) -> str:
+    return str((variable.encoding | variable.attrs).get("grid_mapping") or "")
+
+
+def _has_attributes(file: Any, name: str, attrs: dict[Any, Any]) -> bool:
+    return name in file.variables and file.variables[name].attrs.keys() == attrs.keys() and all(
+        np.array_equal(value, attrs[key]) for key, value in file.variables[name].attrs.items())
 
 
 def _find_files(dataset: Any, named: Collection[str]) -> list[str]:
@@ -79,6 +100,7 @@ def _find_files(dataset: Any, named: Collection[str]) -> list[str]:
     lazy = {name: _files_behind(dataset.variables[name], name)
             for name in used if not dataset.variables[name]._in_memory}
     paths = list(dict.fromkeys(path for files in sorted(lazy.values(), key=len, reverse=True) for path in files))
+    fields = [name for name in used if name in named or VELOCITIES.fullmatch(name)]
     with contextlib.ExitStack() as stack:
         files = {path: stack.enter_context(open_file(path)) for path in {files[0] for files in lazy.values()}}
         for file in files.values():
@@ -93,15 +115,23 @@ def _find_files(dataset: Any, named: Collection[str]) -> list[str]:
                         for key in ("units", "Unit", "standard_name", "long_name", "axis", "positive")))
             if name in lazy:
                 # The census joins a field over every file that has it, and takes all else from the first.
-                is_field = name in named or VELOCITIES.fullmatch(name)
-                require(set(holders) <= set(lazy[name]) if is_field else holders[0] == lazy[name][0])
+                require(set(holders) <= set(lazy[name]) if name in fields else holders[0] == lazy[name][0])
                 require(lazy[name] == [path for path in paths if path in lazy[name]])
-                require(_is_decoded_alike(ours, theirs))
+                require(_is_decoded_alike(ours, theirs) and _grid_mapping_of(ours) == _grid_mapping_of(theirs))
             elif ours.dims == (name,) and theirs.shape[0] < ours.size:
                 along = [lazy[other] for other in lazy if name in dataset.variables[other].dims]
-                require(_is_joined_axis(ours, max(along, key=len)))
+                require(_is_joined(name, ours, max(along, key=len)))
             else:
                 require(theirs.equals(ours))
+        for name, attrs in (item for field in fields for item in _grid_mappings(dataset, field).items()):
+            require(any(_has_attributes(file, name, attrs) for file in files.values()))
+        deepest = max((dataset.variables[name].ndim for name in fields), default=0)  # a mask needs no dates
+        moving = [name for name in fields if dataset.variables[name].ndim == deepest]
+        for name, ours in dates_beside_axes(dataset, moving).items():
+            if name not in used:
+                series = max((one for one in lazy.values() if name in files[one[0]].variables), key=len, default=[])
+                require(series and (name in dataset.coords) == (name in files[series[0]].coords))
+                require(_is_joined(name, ours, series))
     return paths
 
 
