@@ -21,12 +21,15 @@ std::string lowered(std::string text) {
 }
 
 // Whether it lies on the field's last two axes, and any others that it has are of length 1.
-bool is_map_of(const FileVariable& candidate, const FileVariable& field) {
+bool has_plane_of(const FileVariable& candidate, const FileVariable& field) {
   return candidate.rank() >= 2 && is_number(candidate.info->type) &&
          std::equal(field.info->dimensions.end() - 2, field.info->dimensions.end(),
                     candidate.info->dimensions.end() - 2) &&
-         candidate.rows() == field.rows() && candidate.columns() == field.columns() &&
-         candidate.long_leading_axes() == 0;
+         candidate.rows() == field.rows() && candidate.columns() == field.columns();
+}
+
+bool is_map_of(const FileVariable& candidate, const FileVariable& field) {
+  return has_plane_of(candidate, field) && candidate.long_leading_axes() == 0;
 }
 
 bool is_angle(const FileVariable& candidate, Angle angle) {
@@ -357,25 +360,32 @@ void check_one_longitude(const FileVariable& field, const FileVariable& chosen,
   }
 }
 
-bool has_nominal_axes(const FileVariable& field, const CoordinatePair& axes) {
-  if (axes.x.metres() || field.rows() == 0) return false;
+std::optional<FileVariable> bent_latitude(const FileVariable& field, const CoordinatePair& axes) {
+  if (axes.x.metres() || field.rows() == 0) return std::nullopt;
   for (const std::string& name : field.named_coordinates()) {
     const VariableInfo* info = field.file->find(name);
     if (info == nullptr) continue;
-    const FileVariable latitude =
+    FileVariable latitude =
         ordered_like({field.file, info}, field.dimension(-2), field.dimension(-1));
-    if (latitude.rank() != 2 || !is_map_of(latitude, field) ||
-        !latitude.has_units_of(Angle::latitude)) {
-      continue;
-    }
+    if (!has_plane_of(latitude, field) || !latitude.has_units_of(Angle::latitude)) continue;
     const Variable y = axes.y.values();
     const double mean_step = range_of(y, y.box(), INFINITY) / static_cast<double>(field.rows());
+    const int y_axis = latitude.rank() - 2;
+    Box line = latitude.values().box();
+    for (int axis = 0; axis < y_axis; ++axis) {
+      line.upper[axis] = std::min<std::int64_t>(line.upper[axis], 1);
+    }
     for (const std::int64_t row : {std::int64_t{0}, field.rows() - 1}) {
-      const Box line{{row, 0}, {row + 1, field.columns()}};
-      if (range_of(latitude.values(), line, 90) > mean_step) return true;
+      line.lower[y_axis] = row;
+      line.upper[y_axis] = row + 1;
+      if (range_of(latitude.values(), line, 90) > mean_step) return latitude;
     }
   }
-  return false;
+  return std::nullopt;
+}
+
+bool has_nominal_axes(const FileVariable& field, const CoordinatePair& axes) {
+  return bent_latitude(field, axes).has_value();
 }
 
 }  // namespace bw::grids

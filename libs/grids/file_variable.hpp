@@ -99,5 +99,7 @@ void check_one_longitude(const FileVariable& field, const FileVariable& chosen,
 // Whether the field names a 2-D latitude that varies along a row, so that its 1-D axes in degrees
 // are only nominal.
 bool has_nominal_axes(const FileVariable& field, const CoordinatePair& axes);
+// The variable that shows this. It may have a map for each snapshot.
+std::optional<FileVariable> bent_latitude(const FileVariable& field, const CoordinatePair& axes);
 
 }  // namespace bw::grids

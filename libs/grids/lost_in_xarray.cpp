@@ -93,6 +93,12 @@ bool is_from_xarray(const FileVariable& field) {
   return std::isnan(field.info->number_or("_FillValue", 0));
 }
 
+// Blocks write reals without a `_FillValue`, whatever they have been computed from.
+bool is_from_a_job(const FileVariable& field) {
+  return field.file->attributes().contains("blockwork_version") &&
+         !field.info->attributes.contains("_FillValue");
+}
+
 // NEMO alone gives the files of u and v the same names for their axes and coordinates. Other models
 // keep theirs apart in a merge, so their velocities share points only if someone has put them
 // there.
@@ -202,7 +208,7 @@ bool may_have_lost_land(const FileVariable& field) {
   const bool marks_nothing =
       values.box().cells() > 0 &&
       std::visit(is_empty, values.layout().segments[0].array->encoding().missing);
-  return is_changed(field) || is_from_xarray(field) || marks_nothing;
+  return is_changed(field) || is_from_xarray(field) || is_from_a_job(field) || marks_nothing;
 }
 
 void check_land_not_lost(const FileVariable& field, const Variable& values,
