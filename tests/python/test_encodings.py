@@ -313,3 +313,22 @@ def test_dates_that_are_stored_as_reals_do_not_come_back_a_second_early(units):
         record = bw.compute(xr.DataArray(np.ones(4), {"time": part}), "record.nc", append_dim="time", processes=1,
                             encoding={"time": {"units": units, "calendar": "standard"}})
     np.testing.assert_array_equal(record.time, dates)
+
+
+@pytest.mark.parametrize("output", ["onset.nc", "onset.zarr"])
+@pytest.mark.parametrize("epoch", ["0001", "1950"])
+def test_nor_does_a_map_of_them_which_also_keeps_its_gaps(epoch, output):
+    dates = (np.datetime64("2020-01-01", "s") + 3600 * np.arange(24)).reshape(4, 6)
+    dates[0] = dates[-1, -1] = "NaT"
+    onset = bw.compute(xr.DataArray(dates, dims=("y", "x")).chunk(y=1), output, processes=1,
+                       encoding={"units": f"days since {epoch}-01-01", "calendar": "standard", "dtype": "f8"})
+    np.testing.assert_array_equal(onset, dates)
+    assert bw.reduce(onset.isnull(), "sum", processes=1) == 7
+
+
+def test_nor_do_they_come_back_some_nanoseconds_off():
+    dates = np.datetime64("2020-03-06", "ns") + np.timedelta64(10, "m") * np.arange(24)
+    for part in dates[:12], dates[12:]:
+        record = bw.compute(xr.DataArray(np.ones(12), {"time": part}), "record.nc", append_dim="time", processes=1,
+                            encoding={"time": {"units": "days since 1950-01-01", "dtype": "f8"}})
+    np.testing.assert_array_equal(record.time, dates)

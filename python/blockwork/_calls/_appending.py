@@ -273,5 +273,4 @@ def _decoded(stored: Any, encoding: Encoding) -> Any:
     if stored.dtype.kind in "SU":
         return stored
     alone = xarray.Dataset({"_": (stored.dims, stored.values, encoding.attrs)})
-    decoded = xarray.decode_cf(alone, **decoding_of({"_": encoding}))["_"].values
-    return xarray.Variable(stored.dims, encoding.rounded(decoded, stored.values))
+    return xarray.Variable(stored.dims, xarray.decode_cf(alone, **decoding_of({"_": encoding}))["_"].values)

@@ -12,7 +12,7 @@ from .. import _engine
 from .._plans._grid import Grid
 from . import _outputs
 from ._encoding import Box as Box, decoding_of
-from ._encodings import encodings_of, stored_variables, unencoded
+from ._encodings import coordinates_attribute, encodings_of, stored_variables, unencoded
 
 Lengths = dict[Hashable, int]
 
@@ -72,10 +72,7 @@ class DatasetOutput:
         for dim, length in sizes.items():
             self.file.dimension(str(dim), length)
         for name, sample in samples.items():
-            own = dict(self._encodings[name].attrs)
-            if name not in coords and (
-                    listed := [str(other) for other, dims in auxiliary.items() if dims <= set(sample.dims)]):
-                own["coordinates"] = " ".join(listed)
+            own = self._encodings[name].attrs | coordinates_attribute(name, {**given, **samples}, coords)
             self.file.shaped_variable(str(name), list(map(str, sample.dims)), list(self._chunks[name].values()),
                                       _outputs._attributes(own))
         _outputs.add_stored(self.file, stored_variables(variables, self._encodings))

@@ -80,10 +80,6 @@ class Encoding:
         """Likewise, for the cells of a block."""
         return self.stored(cells)
 
-    def rounded(self, decoded: np.ndarray, numbers: np.ndarray) -> np.ndarray:
-        """What xarray has decoded from stored numbers, to the nearest value of its type."""
-        return decoded
-
     def kept(self, numbers: np.ndarray) -> np.ndarray:
         """The stored numbers of the record that is appended to, after any widening. Raises BadInput unless exact."""
         return numbers

@@ -25,6 +25,16 @@ def _links_of(variable: Any, names: Collection[Hashable]) -> dict[str, str]:
             if isinstance(both.get(key), str) and both[key] in names}
 
 
+def coordinates_attribute(name: Hashable, variables: Variables, coords: Collection[Hashable]) -> dict[str, str]:
+    """It lists xarray's coordinates, and those of the variable's file that are mere variables to xarray, as they are
+    with decode_cf=False or after reset_coords."""
+    variable = variables[name]
+    named = str((variable.encoding | variable.attrs).get("coordinates") or "").split()
+    listed = sorted(str(other) for other, one in variables.items() if (other in coords or other in named)
+                    and other != name and one.dims != (other,) and set(one.dims) <= set(variable.dims))
+    return {"coordinates": " ".join(listed)} if listed and name not in coords else {}
+
+
 def bounds_among(variables: Variables) -> dict[Hashable, Hashable]:
     """For each variable that holds the bounds of another's dates or durations, the name of that one."""
     times = sorted((name for name, one in variables.items() if one.dtype.kind in "MmO"), key=str)

@@ -20,7 +20,7 @@ from .._errors import BadInput
 from .._plans._grid import Grid
 from ._attribute_rules import Attributes, as_in_file
 from ._encoding import is_netcdf
-from ._encodings import stored_variables, unencoded
+from ._encodings import coordinates_attribute, stored_variables, unencoded
 from ._stored_numbers import refuse_hidden
 
 
@@ -218,8 +218,9 @@ def write_from_memory(array: Any, file: Any, path: str | os.PathLike, encoding: 
     """Has xarray write a small DataArray or Dataset, as it is to be stored, to the engine's WholeFile for `path`."""
     given = array if hasattr(array, "data_vars") else array.to_dataset()
     stored = stored_variables(unencoded(path, given.variables, encoding=encoding))
-    for one in stored.values():
+    for name, one in stored.items():
         one.attrs = _for_xarray(one.attrs)
+        one.encoding |= coordinates_attribute(name, given.variables, given.coords)
         if is_netcdf(path) and one.dtype in (np.int8, np.uint8):
             one.attrs.setdefault("_FillValue", False)  # which turns filling off, so that no byte counts as missing
     dataset = type(given)({str(name): one for name, one in stored.items() if name not in given.coords},

@@ -112,7 +112,7 @@ class TimeEncoding(Encoding):
             limits = np.iinfo(self.dtype)
             self.attrs["_FillValue"] = self.dtype.type(limits.min or limits.max)
         self._marks = marks_of(self.attrs, self.dtype)
-        self._declare_decoding()
+        self._declare_decoding(counts)
         if self.dtype.kind == "f" and len(counts):  # another program may have rounded the same date otherwise
             self.tolerance = 4 * float(np.spacing(np.abs(counts).max() / self._unit_ns)) + (
                 1000 / self._unit_ns if self._unit_ns > 10**9 else 0)
@@ -129,8 +129,10 @@ class TimeEncoding(Encoding):
         holds_fill = in_type(variable.given.get("_FillValue", 0), np.dtype(np.int64)).size
         return np.dtype(np.int64 if is_whole and holds_fill else np.float64)
 
-    def _declare_decoding(self) -> None:
+    def _declare_decoding(self, counts: np.ndarray) -> None:
         from xarray import coders
+
+        from ._date_coder import DateCoder
 
         dtype, record = self._variable.sample.dtype, self._variable.record
         if dtype != object and record is not None and self._unit_ns < tick_ns(dtype):
@@ -139,6 +141,9 @@ class TimeEncoding(Encoding):
         self.decoding["mask_and_scale"] = True
         if dtype.kind == "m":
             self.attrs["dtype"], self.decoding["decode_timedelta"] = dtype.name, True
+        elif (dtype.kind, self.dtype.kind) == ("M", "f") and canonical(self.attrs["calendar"]) in GREGORIAN:
+            has_whole_seconds = counts.size > 0 and not any(counts % 10**9)
+            self.decoding["decode_times"] = DateCoder(np.datetime_data(dtype)[0], has_whole_seconds)
         else:
             options: Any = {"use_cftime": True} if dtype == object else {"time_unit": np.datetime_data(dtype)[0]}
             self.decoding["decode_times"] = coders.CFDatetimeCoder(**options)
@@ -184,15 +189,6 @@ class TimeEncoding(Encoding):
             raise self._variable.conflict(f"has values that {self.dtype} cannot hold in {self.attrs['units']}, which "
                                           f"the new ones need; round those to {parts_of(attrs['units'])[0]}")
         return self._with_missing(known, is_known)
-
-    def rounded(self, decoded: np.ndarray, numbers: np.ndarray) -> np.ndarray:
-        """For an early epoch, xarray cuts 59.999997 s off at 59."""
-        if decoded.dtype not in ("M8[s]", "M8[ms]") or numbers.dtype != np.float64 or self.attrs.keys() & set(SCALING):
-            return decoded
-        is_known, ticks = ~_is_missing(decoded), np.zeros(decoded.shape, int)
-        lacking_ns = numbers[is_known] * self._unit_ns - self._clock.count(decoded[is_known]).astype(float)
-        ticks[is_known] = np.rint(lacking_ns / tick_ns(decoded.dtype))
-        return decoded + ticks
 
     def _with_missing(self, known: np.ndarray, is_known: np.ndarray) -> np.ndarray:
         stored = np.empty(is_known.shape, self.dtype)
