@@ -1,6 +1,6 @@
 # A machine that is paused inside `compute(append_dim=)` quits, with false advice
 
-Group: scripts. Kind: broken promise. Rank: 4. State: open.
+Group: scripts. Kind: broken promise. Rank: 4. State: fixed.
 
 **Found by.** An independent check of outputs. It breaks promises 37 and 55.
 
@@ -8,8 +8,9 @@ Group: scripts. Kind: broken promise. Rank: 4. State: open.
 
 **Cause.** A machine that has fallen behind checks its job's output. The note of a census tells that it has only been extended, but that of `compute` does not.
 
-**What was tried.** Nothing. Such a machine would also have to cut back what its call returns, and would [leave at the next append](a-stalled-machine-reads-the-output-of-a-later-job.md) all the same.
+**Fix.** If an output has been replaced, the machine asks whether a later job of its own program has used a path again since its command was given. If so, it exits with 0 once the program has ended well.
+While that is still running, it says that it has been overtaken, and no longer advises moving the record. It [still does not rejoin](an-overtaken-machine-does-not-rejoin.md) then.
 
-**To avoid it.** Leave the record where it is, and give that machine its command again.
+**Cost.** None.
 
-**Test.** `test_records_that_are_ahead.py::test_one_that_is_paused_inside_an_append_is_not_told_to_move_the_record`, which is expected to fail.
+**Test.** `test_overtaken_machines.py::test_one_that_is_paused_inside_an_append_is_not_told_to_move_the_record` and `test_nor_if_the_program_has_not_ended`.

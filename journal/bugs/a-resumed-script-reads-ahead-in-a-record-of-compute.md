@@ -13,12 +13,14 @@ and to the commands between two appends of a batch script that Slurm has requeue
 It can give the reader the right answer only by cutting the record back, which promise 138 forbids. So it must pass both, or refuse both. We built the refusal, with an option by which the analyst vouches for the script.
 It was sound, but no loop of appends could then be resumed or requeued by default, against promise 55, and we took it out. [The journal](../records-that-are-ahead.md) has the other ways.
 
-**Before the first append.** Nothing is known yet of the record there. A call that reads it is compared with the saved jobs, and mostly refused. But if the script repeats that call after its append, it matches the later job, just as in a script that skips
-what it has done, and gets the later number.
+**Before the first append.** Nothing is known yet of the record there, and a script may rightly open it to see what is left to do. A call that reads it is compared with the saved jobs, and mostly refused. But if the script repeats that call after its append,
+it matches the later job, and gets the later number. [`compute` then refuses the append](a-call-before-the-first-append-reads-ahead.md). The census does not, and nor does a job that simply replaces the file.
 
-**While a machine catches up.** Until a resumed or late machine has come to a job that has yet to be run, it also passes the appends that the others have made since its start. If it stalls there, what it reads may include those, even through `bw.open`.
-To make it leave the program would keep it from ever joining a running loop of appends.
+**While a machine catches up.** Until a resumed or late machine has come to a job that has yet to be run, it also passes the appends that the others have made since its start. If it stalls there, what its own code reads may include those.
+It leaves the program only [if it has opened the record through Blockwork](a-resumed-machine-that-stalls-reads-ahead.md). To make it leave in every case could keep it from ever joining a running loop of appends.
 
-**Test.** `test_records_that_are_ahead.py::test_nor_does_the_scripts_own_code`, `test_nor_a_call_before_the_first_append` and one case of `test_nor_does_one_that_was_resumed`, which are expected to fail.
+**In a batch script.** The commands between two appends are other processes, which Blockwork cannot tell from any other reader of the record. To refuse them, it would have to bar the record for all until the requeued script has caught up, and for good if that dies.
+
+**Test.** `test_records_that_are_ahead.py::test_nor_does_the_scripts_own_code` and one case of `test_nor_does_one_that_was_resumed`, which are expected to fail.
 
 **To avoid it.** Use what the append returns, which ends with its own part.

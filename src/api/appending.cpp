@@ -32,6 +32,29 @@ bool detail::may_have_later_append(const RunOptions& options, const std::string&
   return is_repeated || (is_requeued && is_in_batch_script()) || earlier_basis(options, topic);
 }
 
+bool detail::has_missed_append(const RunOptions& options, const Basis& basis) {
+  const auto is_among = [&](const auto& places, const auto&... more) {
+    return std::ranges::any_of(places, [&](const auto& place) {
+      const std::optional<Basis> kept = basis_in(place, more...);
+      return kept && kept->topic == basis.topic && kept->facts == basis.facts;
+    });
+  };
+  const std::optional<NodeOptions> node = Handover::from_environment().node;
+  if (!node) return is_among(earlier_jobs_not_taken(options));
+  const JobSequence* const sequence = JobSequence::of_this_process();
+  return sequence != nullptr && is_among(sequence->ledgers_skipped(), node->share_with);
+}
+
+bool detail::is_catching_up() {
+  JobSequence* const sequence = JobSequence::of_this_process();
+  return sequence != nullptr && sequence->reused_paths().is_catching_up();
+}
+
+void detail::note_read_of_record(const std::string& path) {
+  if (JobSequence* const sequence = JobSequence::of_this_process())
+    sequence->reused_paths().note_read(path);
+}
+
 bool detail::is_in_batch_script() {
   const std::optional<NodeOptions> node = Handover::from_environment().node;
   return node && node->is_slurms;

@@ -38,6 +38,7 @@ class EarlierJobs {
   void expect_other_jobs() { expects_other_jobs_ = true; }
 
   std::vector<const Job*> still_to_come() const;
+  const std::vector<Job>& all() const { return jobs_; }
 
  private:
   std::vector<Job> jobs_;

@@ -22,6 +22,14 @@ bool is_there(const fs::path& file) {
   return fs::exists(through_held(file), ignored);
 }
 
+template <class List>
+List list_in(const fs::path& file) try {
+  if (!is_there(file)) return {};
+  return from_bytes<List>(Bytes::copy_of(read_file(file).value_or("")));
+} catch (const Malformed&) {  // as after a loss of power
+  return {};
+}
+
 std::string name_of_serial(Hash identity) {
   return fmt::format("serial-{:016x}", digest_of(to_bytes(identity)));
 }
@@ -261,12 +269,18 @@ void SequenceDir::note_inodes(int job, OutputInodes seen) const {
   storage::try_replace_file(folder_of(job) / "inodes", to_bytes(seen).text(), Durable::no);
 }
 
-OutputInodes SequenceDir::inodes(int job) const try {
-  const fs::path file = folder_of(job) / "inodes";
-  if (!is_there(file)) return {};
-  return from_bytes<OutputInodes>(Bytes::copy_of(read_file(file).value_or("")));
-} catch (const Malformed&) {  // as after a loss of power
-  return {};
+OutputInodes SequenceDir::inodes(int job) const {
+  return list_in<OutputInodes>(folder_of(job) / "inodes");
+}
+
+void SequenceDir::note_reused_paths(int job, const std::vector<ReusedPath>& paths) const {
+  const fs::path file = folder_of(job) / "reused-paths";
+  if (reused_paths(job).empty())
+    storage::try_replace_file(file, to_bytes(paths).text(), Durable::no);
+}
+
+std::vector<ReusedPath> SequenceDir::reused_paths(int job) const {
+  return list_in<std::vector<ReusedPath>>(folder_of(job) / "reused-paths");
 }
 
 std::unique_ptr<Registers> SequenceDir::signs_of(int job) const {

@@ -18,6 +18,7 @@
 //   wrote-HASH   the path of a file that is not in the job's plan, which had that hash of its stamp
 //   outputs-on-NAME   whether this machine could see the job's outputs once they were published
 //   inodes       of those outputs, as the last writer found them before its program went on
+//   reused-paths   those of its outputs that an earlier job has written too
 
 #include <set>
 
@@ -26,6 +27,12 @@
 #include "protocol/session/job_log.hpp"
 
 namespace bw {
+
+struct ReusedPath {
+  std::string place;
+  int first_writer = 0;  // the number of a job, since machines may have the path in other folders
+  bool is_append = false;
+};
 
 // Jobs are numbered from 1.
 class SequenceDir {
@@ -110,6 +117,10 @@ class SequenceDir {
   // The program may rename an output before another machine has seen it.
   void note_inodes(int job, OutputInodes seen) const;  // as far as it can
   OutputInodes inodes(int job) const;
+
+  // Only processes that are running by then need these; see session/reused_paths.hpp.
+  void note_reused_paths(int job, const std::vector<ReusedPath>& paths) const;  // as far as it can
+  std::vector<ReusedPath> reused_paths(int job) const;
 
   std::unique_ptr<Registers> signs_of(int job) const;
   fs::path mark_of_next_start() const { return folder_of_start(start_ + 1) / "begun"; }

@@ -11,6 +11,7 @@
 #include "launcher/delivery.hpp"
 #include "launcher/gate.hpp"
 #include "objects/client.hpp"
+#include "protocol/publishing/publisher.hpp"
 #include "runtime/fingerprint.hpp"
 #include "session/call_sites.hpp"
 #include "session/finished_outputs.hpp"
@@ -34,22 +35,6 @@ bool is_in_sight(const std::shared_ptr<Output>& output) {
   std::error_code ignored;
   const fs::directory_iterator opened((fs::path(".") / output->path()).parent_path(), ignored);
   return fs::exists(output->path(), ignored);
-}
-
-// One text for all spellings of a path. It is a prefix of that for anything inside.
-std::string place_of(const std::string& path) {
-  std::error_code unknown;
-  const fs::path real =
-      objects::is_url(path) ? "" : fs::weakly_canonical("." / fs::path(path), unknown);
-  return (real.empty() ? fs::path(path) : real) / "";
-}
-
-// A job that stands in names the record that the real one has written as its input.
-std::vector<std::string> paths_written_by(const detail::Plan& plan) {
-  if (plan.stands_in) return plan.provenance.inputs;
-  std::vector<std::string> paths;
-  for (const std::shared_ptr<Output>& output : plan.outputs) paths.push_back(output->path());
-  return paths;
 }
 
 }  // namespace
@@ -99,7 +84,10 @@ void JobSequence::come_to(Hash identity, const detail::Plan& plan) {
   const int serial = static_cast<int>(plan.serial);
   jobs_not_made_ += jobs_skipped_before(node_, job_, identity, serial + jobs_not_made_, plan);
   note_place_of_stand_in(node_, job_, identity, serial + jobs_not_made_, plan);
+  const int last = job_;
   find_job(identity, serial + jobs_not_made_, plan.stands_in);
+  leave_if_overtaken(reused_.by_skipped_job(last, job_));
+  for (int job = last + 1; job < job_; ++job) jobs_skipped_.push_back(job);
   check_call_site(node_, job_, identity, plan);
   note_call(node_, job_, plan);
   come_to_job(job_ <= node_.first.finished_jobs);
@@ -125,19 +113,23 @@ std::optional<Bytes> JobSequence::take_turn(Hash identity, const Outputs& output
   }
   const Hash own = identity;
   if (plan.stands_in) identity = identity_in_place_of(own);
-  if (!plan.stands_in || identity != own) refuse_if_overtaken(plan);
-  for (const std::string& path : paths_written_by(plan)) {
-    places_left_.insert(place_of(path));
-    if (plan.stands_in) records_found_.insert(place_of(path));
-  }
+  if (!plan.stands_in || identity != own) leave_if_overtaken(reused_.by_present_job(job_, plan));
+  reused_.come_to(job_, plan);
+  if (plan.stands_in) records_found_.insert(place_of(plan.provenance.inputs.at(0)));
   if (plan.stands_in && dir_.has_ended(job_) && is_asked_again()) {
     has_failed_ = false;
     return std::nullopt;  // The program repeats its end, which needs no result.
   }
   const bool must_run = !is_settled();
-  has_caught_up_ = has_caught_up_ || must_run;
-  must_run ? run_with_others(identity, outputs, run) : pass_finished_job(identity, outputs, run);
-  std::optional<Bytes> saved = is_leader() ? std::nullopt : follow(identity, outputs, must_run);
+  if (must_run) reused_.take_part_in(job_, plan);
+  std::optional<Bytes> saved;
+  try {
+    must_run ? run_with_others(identity, outputs, run) : pass_finished_job(identity, outputs, run);
+    if (!is_leader()) saved = follow(identity, outputs, must_run);
+  } catch (const OutputSuperseded&) {
+    leave_if_overtaken(reused_.by_later_job(job_));
+    throw;
+  }
   if (must_run && is_leader()) dir_.note_inodes(job_, inodes_of(outputs));
   const std::vector<int> numbers = remember_outputs(outputs, dir_.inodes(job_));
   for (std::size_t i = 0; i < numbers.size(); ++i) published_[numbers[i]] = {job_, outputs, i};
@@ -160,24 +152,18 @@ Hash JobSequence::identity_in_place_of(Hash own) {
   return dir_.has_result(job_) ? node_.result_of(job_).identity : own;
 }
 
-// The others do not wait for a machine that stalls in the program's own code. If they have replaced
-// an earlier job's output meanwhile, that code may have read the wrong one, so this process must
-// never become the leader. For a job that had finished sooner, the earlier job has seen to that.
-void JobSequence::refuse_if_overtaken(const detail::Plan& plan) const {
-  // A machine that was started late passes appends as a resume does, or it might never catch up.
-  if ((plan.stands_in || plan.basis) && node_.first.finished_jobs > 0 && !has_caught_up_) return;
-  // An append may have been published by then, although its result was saved only since.
-  if (job_ <= (plan.stands_in ? node_.jobs_begun_before : node_.first.finished_jobs)) return;
-  for (const std::string& path : paths_written_by(plan)) {
-    if (!places_left_.contains(place_of(path))) continue;
-    const bool may_be_published = dir_.has_result(job_) || (job_ > node_.jobs_begun_before &&
-                                                            node_.read_ledger(job_).ended());
-    if (!may_be_published || dir_.has_ended(job_)) return;
-    throw JobFailed(fmt::format(
-        "the other machines have run job {}, which replaces {}, while this one may still have been "
-        "reading that; it leaves the program to them. If they have stopped, continue with: {}",
-        job_, path, node_.resume_command()));
+// If the program has ended after the present job, this machine follows that like any other.
+void JobSequence::leave_if_overtaken(const std::optional<Overtaking>& by) const {
+  if (!by || dir_.has_ended(job_)) return;
+  if (const int latest = dir_.latest_job(); dir_.sequel(latest) == Sequel::ended) {
+    say("this machine stalled, and the program has ended on another");
+    dir_.note_ending_seen(latest, node_.options().name);
+    std::exit(0);
   }
+  throw JobFailed(fmt::format(
+      "the other machines have run job {}, which replaces {}, while this one may still have been "
+      "reading that; it leaves the program to them. If they have stopped, continue with: {}",
+      by->job, by->place.substr(0, by->place.size() - 1), node_.resume_command()));
 }
 
 // Later jobs have followed, so the chain has no place for this one to run in.
@@ -279,6 +265,12 @@ std::vector<LedgerPlace> JobSequence::ledgers_to_come() const {
   std::vector<LedgerPlace> places;
   for (int job = job_ + 1, latest = dir_.latest_job(); job <= latest; ++job)
     places.push_back(dir_.ledger_of(job, node_.options().ledger));
+  return places;
+}
+
+std::vector<LedgerPlace> JobSequence::ledgers_skipped() const {
+  std::vector<LedgerPlace> places;
+  for (const int job : jobs_skipped_) places.push_back(dir_.ledger_of(job, node_.options().ledger));
   return places;
 }
 

@@ -18,6 +18,7 @@
 #include "session/catching_up.hpp"
 #include "session/first_fingerprints.hpp"
 #include "session/leadership.hpp"
+#include "session/reused_paths.hpp"
 
 namespace bw {
 
@@ -43,6 +44,9 @@ class JobSequence final : public JobInSession {
   Hash identify(const detail::Plan& plan, const RunOptions& options);
   // Those of the jobs after the present one that other launches or machines have come to.
   std::vector<LedgerPlace> ledgers_to_come() const;
+  // And of the earlier ones that this process has not come to.
+  std::vector<LedgerPlace> ledgers_skipped() const;
+  ReusedPaths& reused_paths() { return reused_; }
   bool has_ended() const { return ending_.has_value(); }
   [[noreturn]] void exit_as_the_leader_did() const;
   void note_written(const std::string& path) const;  // see detail::note_written_by_job
@@ -80,7 +84,7 @@ class JobSequence final : public JobInSession {
 
   // Running it, or passing it.
   Hash identity_in_place_of(Hash own);
-  void refuse_if_overtaken(const detail::Plan& plan) const;
+  void leave_if_overtaken(const std::optional<Overtaking>& by) const;
   bool reads_longer_record(Hash identity, const detail::Plan& plan) const;
   void run_outside_session(const std::function<void()>& run);
   bool is_settled() const;
@@ -109,10 +113,10 @@ class JobSequence final : public JobInSession {
   int job_ = 0;
   int jobs_not_made_ = 0;                // that the first machine to come this far had made
   std::map<int, Published> published_;   // by the output's number
-  std::set<std::string> places_left_;    // of the outputs of the jobs that it has come to
   std::set<std::string> records_found_;  // those in which it has found its appends made
   Fingerprints identified_;              // of the latest job
-  bool has_caught_up_ = false;           // by coming to a job that had yet to be run
+  std::vector<int> jobs_skipped_;
+  ReusedPaths reused_{node_};
   bool has_failed_ = false;
   std::optional<session::Sequel> ending_;  // once the program has ended elsewhere
   std::vector<int> written_again_;         // the jobs, since the last one that ran here

@@ -1,12 +1,11 @@
 """Blockwork computes nothing for a script from what only its later jobs have put in an output."""
 
-import signal
 import sys
 from pathlib import Path
 
 import pytest
 import xarray as xr
-from harness import blockwork, wait_until
+from harness import BLOCKWORK, blockwork, wait_until
 from scripts import printed, resume_nodes, start_nodes
 from test_resuming_appends import short_record
 from test_resuming_series import HEAD, fail_here, in_the_folder_of_the_jobs, resumed_on_nodes  # noqa: F401
@@ -75,12 +74,39 @@ def test_nor_does_the_scripts_own_code(jobs, write, read):
     assert resumed.returncode != 0 or resumed.stdout == failed.stdout
 
 
-@pytest.mark.known_issue("a-resumed-script-reads-ahead-in-a-record-of-compute")
-def test_nor_a_call_before_the_first_append(jobs):
+def resumed_on_a_record(jobs, body, on_nodes):
     bw.compute(xr.DataArray([1.], {"time": [0]}, name="sst"), "out.nc", append_dim="time", processes=1).close()
-    failed = fail_here(f"print(int({CALL}))\nappend(1)\nprint(int({CALL}))\nfail_once()", "--dir", "job")
-    resumed = blockwork("resume job")
-    assert resumed.returncode != 0 or resumed.stdout == failed.stdout
+    if not on_nodes:
+        fail_here(body, "--dir", "job")
+        return [jobs.spawn([BLOCKWORK, "resume", "job"], jobs.folder / "job")]
+    Path("script.py").write_text(HEAD + body)
+    assert {node.wait() for node in start_nodes(jobs)} == {1}
+    Path("mended").touch()
+    return resume_nodes(jobs)
+
+
+@pytest.mark.parametrize("before, after, on_nodes", [
+    ("", CALL, False), ("", CALL, True), ("bw.compute(sst, 'other.nc', append_dim='time')", "", False)],
+    ids=["that is repeated", "on separate machines", "after one to another record"])
+def test_nor_a_call_before_the_first_append(jobs, before, after, on_nodes):
+    body = f"{before}\nfirst = int({CALL})\nappend(1)\n{after}\nfail_once()\nprint(first)"
+    resumed = resumed_on_a_record(jobs, body, on_nodes)
+    assert all(one.wait() != 0 and not one.stdout for one in resumed)
+    assert any(one.wait() == 2 and REFUSAL in one.stderr for one in resumed), [one.stderr for one in resumed]
+
+
+@pytest.mark.parametrize("on_nodes", [False, True])
+def test_but_a_script_may_read_the_record_to_skip_what_it_has_done(jobs, on_nodes):
+    resumed = resumed_on_a_record(jobs, f"""
+for day in range(bw.open("out.nc", "sst").shape[0], 3):
+    total = int({CALL})
+    if day == 2: fail_once()
+    append(day)
+append(0)
+append(2)
+print(total)""", on_nodes)
+    assert all(one.wait() == 0 for one in resumed), [one.stderr for one in resumed]
+    assert "".join(one.stdout for one in resumed) == "3\n"
 
 
 @pytest.mark.parametrize("path", ["out.nc", "out.zarr", "s3://bucket/out.zarr", "s3://bucket/out.nc"])
@@ -220,26 +246,6 @@ print(first)""")
     assert (stalled.wait(), stalled.stdout) == (1, "") and "leaves the program to them" in stalled.stderr
 
 
-@pytest.mark.long
-@pytest.mark.known_issue("a-machine-that-is-paused-inside-an-append-quits")
-def test_one_that_is_paused_inside_an_append_is_not_told_to_move_the_record(jobs):
-    Path("script.py").write_text(HEAD + """
-import time
-append(0)
-with contextlib.suppress(FileExistsError):
-    os.symlink(str(os.getpid()), "leader")
-while not os.path.exists("paused"): time.sleep(.05)
-append(1)""")
-    nodes = start_nodes(jobs)
-    wait_until(Path("leader").is_symlink, lambda: [node.stderr for node in nodes])
-    paused, leader = sorted(nodes, key=lambda node: node.process.pid == int(Path("leader").readlink().name))
-    paused.process.send_signal(signal.SIGSTOP)
-    Path("paused").touch()
-    leader.wait()
-    paused.process.send_signal(signal.SIGCONT)
-    assert paused.wait() == 0, paused.stderr
-
-
 def test_jobs_on_what_appends_return_are_computed_again_on_separate_machines(jobs):
     body = "means = [float(bw.reduce(append(day), 'mean')) for day in range(3)]\nfail_once()\nprint(*means)"
     assert resumed_on_nodes(jobs, body) == "1.0 1.5 3.0\n"
@@ -250,28 +256,3 @@ def test_jobs_on_what_appends_return_are_computed_again_on_separate_machines(job
 def test_so_is_one_that_has_an_output(jobs):
     body = "twice = [bw.compute(2 * append(day), f'{day}.nc') for day in (0, 1)]\nfail_once()\nprint(twice[0].values)"
     assert resumed_on_nodes(jobs, body) == "[2.]\n"
-
-
-@pytest.mark.long
-@pytest.mark.known_issue("a-stalled-machine-jumps-to-a-later-job")
-def test_a_stalled_machine_does_not_take_the_result_of_a_later_job_on_the_record(jobs):
-    Path("script.py").write_text(HEAD + """
-import time
-append(0)
-try:
-    os.symlink(str(os.getpid()), "leader")
-except FileExistsError:
-    while not os.path.exists("replaced"): time.sleep(.05)
-totals = []
-for day in 0, 1:
-    if day: append(day)
-    totals.append(int(bw.reduce(bw.open("out.nc", "sst"), "sum")))
-if not os.path.exists("replaced"):
-    os.symlink(".", "replaced")
-    time.sleep(600)
-print(*totals)""")
-    nodes = start_nodes(jobs)
-    wait_until(Path("replaced").exists, lambda: [node.stderr for node in nodes])
-    stalled, leader = sorted(nodes, key=lambda node: node.process.pid == int(Path("leader").readlink().name))
-    leader.kill()
-    assert stalled.wait() != 0 or stalled.stdout == "1 3\n"

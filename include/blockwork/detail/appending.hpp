@@ -9,6 +9,8 @@
 
 namespace bw::detail {
 
+struct Basis;
+
 struct EarlierOutput {
   std::string stamp;  // its Edition::id, which is empty if there is no output
   std::string note;   // as its job gave it; empty if it has none
@@ -48,6 +50,15 @@ bool is_starting_again();  // by --from-start
 // Whether a job that this program has yet to pass may have kept a Basis with that topic. After a
 // requeue, it may lie in a directory that this process does not know.
 bool may_have_later_append(const RunOptions& options, const std::string& topic);
+
+// Whether one of the program's jobs has kept just that Basis, and this process has not come to it.
+// On separate machines, only those count that it has skipped, since it may merely be behind.
+bool has_missed_append(const RunOptions& options, const Basis& basis);
+
+// On separate machines, a process that is catching up passes the appends which the others make
+// meanwhile, unless it has said that it reads their record; see session/reused_paths.hpp.
+bool is_catching_up();
+void note_read_of_record(const std::string& path);
 
 // Whether `blockwork slurm` runs this process. A script that is requeued gives its commands again.
 bool is_in_batch_script();

@@ -29,6 +29,7 @@ class Succession(NamedTuple):
 
     stamp: str  # empty if there was none
     note: str
+    part: str  # the same for each call that appends these labels to this path
 
 
 def succession_of(path: Any, dataset: Any, dim: Hashable) -> Succession:
@@ -38,7 +39,9 @@ def succession_of(path: Any, dataset: Any, dim: Hashable) -> Succession:
                        f"{', '.join(map(str, dataset.sizes))}")
     labels = {name: dataset.variables[name] for name in _names_of_labels(dataset, dim)}
     stamp = _engine.stamp_of_earlier_output(_outputs.absolute(path).rstrip("/"))
-    return Succession(stamp, hashlib.sha256((stamp + identity_of(labels)).encode()).hexdigest()[:32])
+    identity = identity_of(labels)
+    return Succession(stamp, hashlib.sha256((stamp + identity).encode()).hexdigest()[:32],
+                      identity + ascii(os.fspath(path)))
 
 
 def topic_of(path: Any) -> str:

@@ -67,7 +67,8 @@ class Computation:
                                  self._blocks.options, only_write=output is not None)
         self._call.job._other_inputs.append(self._original)
         if self._succession:
-            self._call.job._plan.note_append(topic_of(output))
+            # Nothing can have read the record before the part that begins it.
+            self._call.job._plan.note_append(topic_of(output), self._succession.stamp and self._succession.part)
             name_call(self._call.job)
         self._call.job.record_settings(chunks=self._named, fixed_types=json.dumps(self._fixed_types))
         self._derived = repr(list(self._arrays)), identity_of(self._frame.variables)
@@ -142,7 +143,7 @@ class Computation:
                                set(dataset.coords), dataset.attrs, self._blocks.chunks, self._encoding)
         if self._succession:
             output.file.may_replace_input()
-            output.file.succeed(*self._succession)
+            output.file.succeed(self._succession.stamp, self._succession.note)
 
         def chunks_of(state: None, block: Block) -> Iterator[tuple]:
             return itertools.chain(*(output.chunks_of(name, *part) for name, part in self._evaluate(block).items()))

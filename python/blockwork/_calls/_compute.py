@@ -86,18 +86,26 @@ def _compute_dataset(dataset: Any, output: Any, chunks: Any, append_dim: Hashabl
     record = _outputs.absolute(output).rstrip("/")
     succession = _appending.succession_of(output, dataset, append_dim)
     append = _appending.Append(output, dataset, append_dim, encoding) if succession.stamp else None
+    topic, was_read = _appending.topic_of(output), _ahead.was_read_before_appends(record)
     may_be_ahead = append is not None and append.is_followed() and not _ahead.has_been_reached(record)
-    _ahead.note([record], may_be_ahead and _engine.may_have_later_append(_options.run_options(options),
-                                                                         _appending.topic_of(output)))
+    _ahead.note([record], may_be_ahead and _engine.may_have_later_append(_options.run_options(options), topic))
     if not append:
-        return Computation(dataset, named, encoding, options, succession, fixed_types).run(output)
-    if append.end_in_record is not None:
+        returned = Computation(dataset, named, encoding, options, succession, fixed_types).run(output)
+    elif append.end_in_record is None:
+        joined, encodings = append.joined()
+        named = named_chunks(chunks or append.chunks(), dict(joined.sizes))
+        returned = append.result(
+            Computation(joined, named, encodings, options, succession, append.fixed_types).run(output))
+    else:
+        if was_read and _engine.has_missed_append(_options.run_options(options), topic, succession.part):
+            raise BadInput(f"{record} has been extended since the script first read it, so an earlier call has seen "
+                           "the part that this one appends, and may have given another answer; run the rest of the "
+                           "script as a new one")
         stand_in(os.fsencode(record), options)
-        _arrays_ahead.allow(returned := append.result())
-        return returned
-    joined, encodings = append.joined()
-    named = named_chunks(chunks or append.chunks(), dict(joined.sizes))
-    return append.result(Computation(joined, named, encodings, options, succession, append.fixed_types).run(output))
+        returned = append.result()
+    _ahead.note_passed([record])
+    _arrays_ahead.allow(returned)
+    return returned
 
 
 def _checked_encoding(encoding: Mapping[Hashable, Any], dataset: Any,

@@ -82,7 +82,8 @@ def census(files: "str | os.PathLike | Iterable[str | os.PathLike] | xarray.Data
     for file in plan.outputs():
         if all(file.path() != one.path for one in catalogs):  # those are checked as they are read
             LibraryCall._refuse_if_replaced(file, os.fsdecode(file.path()))
-    _ahead.note((os.fsdecode(file.path()) for file in plan.outputs()), plan.are_outputs_ahead())
+    _ahead.note(written := [os.fsdecode(file.path()) for file in plan.outputs()], plan.are_outputs_ahead())
+    _ahead.note_passed(written)
     table = _catalogs.table_of(catalogs, _census_keywords.cutoffs(own))
     outcome = json.loads(_engine.outcome_as_json(result)) | {"seconds": round(time.monotonic() - began, 3)}
     object.__setattr__(table, "attrs", {name: value for name, value in outcome.items() if name != "catalog"})

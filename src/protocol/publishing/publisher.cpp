@@ -11,10 +11,10 @@ using Answer = RoleLease::Answer;
 
 void refuse_if_superseded(const Output& output, const Bytes& summary) {
   if (output.is_published(summary) || !output.is_occupied()) return;
-  throw JobFailed(output.path() +
-                  " is no longer what this call wrote; move it away and resume. Or, to compute all "
-                  "jobs again and "
-                  "replace it: blockwork resume --from-start. Give each job a path of its own");
+  throw OutputSuperseded(
+      output.path() +
+      " is no longer what this call wrote; move it away and resume. Or, to compute all "
+      "jobs again and replace it: blockwork resume --from-start. Give each job a path of its own");
 }
 
 RoleLease::Role Publisher::role_in(RunId run) {

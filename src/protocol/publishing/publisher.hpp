@@ -50,8 +50,12 @@ struct StripeLost : detail::PieceLost {
   using PieceLost::PieceLost;
 };
 
-// The one check of a job that has been published, before the program goes past it again. Throws
-// JobFailed if the output's name has another file than the one that the ledger's summary describes.
+// An output's name has another file than the one that the ledger's summary describes.
+struct OutputSuperseded : JobFailed {
+  using JobFailed::JobFailed;
+};
+
+// The one check of a job that has been published, before the program goes past it again.
 void refuse_if_superseded(const Output& output, const Bytes& summary);
 
 class Publisher {
