@@ -14,13 +14,16 @@ It can give the reader the right answer only by cutting the record back, which p
 It was sound, but no loop of appends could then be resumed or requeued by default, against promise 55, and we took it out. [The journal](../records-that-are-ahead.md) has the other ways.
 
 **Before the first append.** Nothing is known yet of the record there, and a script may rightly open it to see what is left to do. A call that reads it is compared with the saved jobs, and mostly refused. But if the script repeats that call after its append,
-it matches the later job, and gets the later number. [`compute` then refuses the append](a-call-before-the-first-append-reads-ahead.md). The census does not, and nor does a job that simply replaces the file.
+it matches the later job, and gets the later number. [`compute` then refuses the append](a-call-before-the-first-append-reads-ahead.md). The census does not, and nor does a job that simply replaces the file. Neither can show that it has been made before:
+a census is known only by the names of its files, which a script may use again for new days, and the other job may depend on the wrong number. To go by the line of the first call would refuse a script that uses it to decide whether to append.
 
 **While a machine catches up.** Until a resumed or late machine has come to a job that has yet to be run, it also passes the appends that the others have made since its start. If it stalls there, what its own code reads may include those.
 It leaves the program only [if it has opened the record through Blockwork](a-resumed-machine-that-stalls-reads-ahead.md). To make it leave in every case could keep it from ever joining a running loop of appends.
 
-**In a batch script.** The commands between two appends are other processes, which Blockwork cannot tell from any other reader of the record. To refuse them, it would have to bar the record for all until the requeued script has caught up, and for good if that dies.
+**In a batch script.** After a requeue, a `blockwork slurm -- blockwork tracks` between two appends finds other input, and runs again on the longer catalog. We could refuse it. But if each turn writes its tracks to one path, the script ends rightly, with nobody attending.
+Up to that call, it cannot be told from one that keeps each turn's tracks.
 
-**Test.** `test_records_that_are_ahead.py::test_nor_does_the_scripts_own_code` and one case of `test_nor_does_one_that_was_resumed`, which are expected to fail.
+**Test.** In `test_records_that_are_ahead.py`, `test_nor_does_the_scripts_own_code`, `test_nor_one_before_another_job_that_replaces_its_input` and one case of `test_nor_does_one_that_was_resumed` are expected to fail.
+So is one case of `test_requeued_scripts.py::test_tracks_after_each_append_end_as_they_did`.
 
 **To avoid it.** Use what the append returns, which ends with its own part.

@@ -95,6 +95,19 @@ def test_nor_a_call_before_the_first_append(jobs, before, after, on_nodes):
     assert any(one.wait() == 2 and REFUSAL in one.stderr for one in resumed), [one.stderr for one in resumed]
 
 
+@pytest.mark.known_issue("a-resumed-script-reads-ahead-in-a-record-of-compute")
+@pytest.mark.parametrize("write, name", [(CENSUS, "eddy"), ("bw.compute(sst + day, PATH)", "sst")],
+                         ids=["census", "plain"])
+def test_nor_one_before_another_job_that_replaces_its_input(jobs, write, name):
+    short_record(jobs)
+    head, read = f"PATH = 'l.zarr'\nwrite = lambda day: {write}\n", f"bw.reduce(bw.open(PATH, {name!r}), 'sum')"
+    fail_here(head + "write(0)\nfail_once()", "--dir", "earlier")
+    Path("mended").unlink()
+    failed = fail_here(head + f"print(int({read}))\nwrite(1)\nprint(int({read}))\nfail_once()", "--dir", "job")
+    resumed = blockwork("resume job")
+    assert resumed.returncode != 0 or resumed.stdout == failed.stdout
+
+
 @pytest.mark.parametrize("on_nodes", [False, True])
 def test_but_a_script_may_read_the_record_to_skip_what_it_has_done(jobs, on_nodes):
     resumed = resumed_on_a_record(jobs, f"""
