@@ -55,6 +55,11 @@ void detail::note_read_of_record(const std::string& path) {
     sequence->reused_paths().note_read(path);
 }
 
+void detail::leave_if_overtaken() {
+  if (const JobSequence* const sequence = JobSequence::of_this_process())
+    sequence->leave_if_behind();
+}
+
 bool detail::is_in_batch_script() {
   const std::optional<NodeOptions> node = Handover::from_environment().node;
   return node && node->is_slurms;

@@ -38,15 +38,18 @@ int jobs_skipped_before(const ProgramNode& node, int last, Hash identity, int se
 // The two jobs have different identities, so the call is noted as a call site of neither.
 void note_call(const ProgramNode& node, int job, const detail::Plan& plan) {
   if (plan.call.empty() || plan.stands_in || node.dir.has_result(job)) return;
-  if (!node.dir.has_call_site(job, Hash(), plan.call))
-    node.dir.note_call_site(job, Hash(), plan.call);
+  if (!has_noted_call(node, job, plan)) node.dir.note_call_site(job, Hash(), plan.call);
+}
+
+bool has_noted_call(const ProgramNode& node, int job, const detail::Plan& plan) {
+  return node.dir.has_call_site(job, Hash(), plan.call);
 }
 
 void note_place_of_stand_in(const ProgramNode& node, int last, Hash identity, int serial,
                             const detail::Plan& plan) {
   for (int job = last + 1; plan.stands_in && node.dir.has_result(job); ++job) {
     if (node.dir.serial_of(job, identity) >= serial) return;
-    if (!node.dir.has_call_site(job, Hash(), plan.call)) continue;
+    if (!has_noted_call(node, job, plan)) continue;
     const int theirs = node.dir.serial_of(job, node.result_of(job).identity).value_or(0);
     if (theirs >= serial) return node.dir.note_serial(job, identity, theirs);
   }

@@ -24,5 +24,6 @@ void check_call_site(const ProgramNode& node, int job, Hash identity, const deta
 void note_call(const ProgramNode& node, int job, const detail::Plan& plan);
 void note_place_of_stand_in(const ProgramNode& node, int last, Hash identity, int serial,
                             const detail::Plan& plan);
+bool has_noted_call(const ProgramNode& node, int job, const detail::Plan& plan);
 
 }  // namespace bw

@@ -11,10 +11,11 @@
 #include "launcher/delivery.hpp"
 #include "launcher/gate.hpp"
 #include "objects/client.hpp"
-#include "protocol/publishing/publisher.hpp"
+#include "protocol/publishing/onlooker.hpp"
 #include "runtime/fingerprint.hpp"
 #include "session/call_sites.hpp"
 #include "session/finished_outputs.hpp"
+#include "storage/ledger/registers.hpp"
 #include "storage/permissions.hpp"
 
 namespace bw {
@@ -112,7 +113,7 @@ std::optional<Bytes> JobSequence::take_turn(Hash identity, const Outputs& output
     return std::nullopt;
   }
   const Hash own = identity;
-  if (plan.stands_in) identity = identity_in_place_of(own);
+  if (plan.stands_in) identity = identity_in_place_of(own, plan);
   if (!plan.stands_in || identity != own) leave_if_overtaken(reused_.by_present_job(job_, plan));
   reused_.come_to(job_, plan);
   if (plan.stands_in) records_found_.insert(place_of(plan.provenance.inputs.at(0)));
@@ -141,15 +142,36 @@ std::optional<Bytes> JobSequence::take_turn(Hash identity, const Outputs& output
 
 // For a job that only stands in (Plan::stands_in), where an earlier run may have had the real one.
 // Its result may be gone, or may never have been saved, but nothing is taken from that.
-Hash JobSequence::identity_in_place_of(Hash own) {
-  if (!dir_.has_result(job_) && node_.first.resumed && dir_.has_begun()) {
-    const std::optional<Record> record = node_.read_ledger(job_).record;
-    if (record && record->is_done() && job_ <= node_.jobs_begun_before) {
+Hash JobSequence::identity_in_place_of(Hash own, const detail::Plan& plan) {
+  if (!dir_.has_result(job_) && dir_.has_begun() && job_ <= node_.jobs_begun_before) {
+    const bool was_real = has_noted_call(node_, job_, plan);
+    const std::optional<Record> record =
+        was_real || node_.first.resumed ? node_.read_ledger(job_).record : std::nullopt;
+    if (record && record->is_done() && was_real) await_holders(*record);
+    if (record && record->is_done() && !dir_.has_result(job_)) {
       node_.save_draft(job_, Epoch(), {own, node_.machines, record->run, record->launch, {}});
       dir_.confirm_draft(job_, Epoch());
     }
   }
   return dir_.has_result(job_) ? node_.result_of(job_).identity : own;
+}
+
+// Until the finished job's own result is saved, or no holder is left to save it.
+void JobSequence::await_holders(const Record& record) const {
+  const StopSignals signals;
+  const std::unique_ptr<Registers> registers = storage::open_registers(
+      dir_.ledger_of(job_, node_.options().ledger), node_.options().share_with);
+  Onlooker onlooker(record.run, record.view->epoch, *registers);
+  for (; !dir_.has_result(job_); std::this_thread::sleep_for(Timeouts::role_poll(node_.machines))) {
+    const Onlooker::Status status = onlooker.look(lease_clock());
+    if (status == Onlooker::Status::published) dir_.confirm_draft(job_, record.view->epoch);
+    if (status != Onlooker::Status::waiting) return;
+    node_.stop_if_asked();
+  }
+}
+
+void JobSequence::leave_if_behind() const {
+  if (!reused_.is_catching_up()) leave_if_overtaken(reused_.by_later_job(job_));
 }
 
 // If the program has ended after the present job, this machine follows that like any other.

@@ -47,6 +47,7 @@ class JobSequence final : public JobInSession {
   // And of the earlier ones that this process has not come to.
   std::vector<LedgerPlace> ledgers_skipped() const;
   ReusedPaths& reused_paths() { return reused_; }
+  void leave_if_behind() const;  // see detail::leave_if_overtaken
   bool has_ended() const { return ending_.has_value(); }
   [[noreturn]] void exit_as_the_leader_did() const;
   void note_written(const std::string& path) const;  // see detail::note_written_by_job
@@ -83,7 +84,8 @@ class JobSequence final : public JobInSession {
   void enter(int job);
 
   // Running it, or passing it.
-  Hash identity_in_place_of(Hash own);
+  Hash identity_in_place_of(Hash own, const detail::Plan& plan);
+  void await_holders(const Record& record) const;
   void leave_if_overtaken(const std::optional<Overtaking>& by) const;
   bool reads_longer_record(Hash identity, const detail::Plan& plan) const;
   void run_outside_session(const std::function<void()>& run);

@@ -119,6 +119,24 @@ def test_nor_if_the_program_has_not_ended(jobs):
     assert printed(jobs, ["resume", "a"], ["resume", "b"]) == "[1. 2.]\n"
 
 
+def test_nor_if_it_stalls_while_the_next_append_opens_the_record(jobs):
+    stalled, leader = overtaken(jobs, """
+import dask, dask.array
+def height(stalls):
+    if stalls: until("overtaken")
+    return 2.
+sst["height"] = height(False)
+append(0)
+with contextlib.suppress(FileExistsError):
+    os.symlink(str(os.getpid()), "leader")
+if os.readlink("leader") != str(os.getpid()):
+    sst["height"] = (), dask.array.from_delayed(dask.delayed(height)(True), (), float)
+append(1)
+overtake()""")
+    leader.kill()
+    assert stalled.wait() == 1 and LEAVES in stalled.stderr, stalled.stderr
+
+
 @pytest.mark.known_issue("an-overtaken-machine-does-not-rejoin")
 def test_one_that_has_read_nothing_rejoins(jobs):
     stalled, leader = overtaken(jobs, "append(0)\nstall()\nappend(1)\novertake()\nprint(append(2).values)")

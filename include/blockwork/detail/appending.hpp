@@ -59,6 +59,9 @@ bool has_missed_append(const RunOptions& options, const Basis& basis);
 // meanwhile, unless it has said that it reads their record; see session/reused_paths.hpp.
 bool is_catching_up();
 void note_read_of_record(const std::string& path);
+// For a call that has failed. If the other machines have meanwhile replaced an output of an earlier
+// job, this throws JobFailed to say so, or exits with 0 if they have finished the program.
+void leave_if_overtaken();
 
 // Whether `blockwork slurm` runs this process. A script that is requeued gives its commands again.
 bool is_in_batch_script();

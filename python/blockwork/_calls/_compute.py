@@ -1,12 +1,13 @@
 """Evaluates a lazy DataArray or Dataset, and writes it in the chunks that are asked for."""
 
+import contextlib
 import itertools
 import os
-from collections.abc import Hashable, Mapping
+from collections.abc import Hashable, Iterator, Mapping
 from typing import Any
 
 from .. import _engine
-from .._errors import BadInput
+from .._errors import BadInput, JobFailed
 from .._fingerprint._arguments import library_call
 from .._launching import _options
 from .._reading import _ahead, _arrays_ahead
@@ -75,6 +76,17 @@ def compute(lazy: Any, output: str | os.PathLike | None = None, chunks: Mapping[
     return result
 
 
+@contextlib.contextmanager
+def _leaving_if_overtaken() -> Iterator[None]:
+    """A machine that stalls while it opens the output may find that the others have replaced it."""
+    try:
+        yield
+    except (BadInput, JobFailed):
+        _engine.leave_if_overtaken()
+        raise
+
+
+@_leaving_if_overtaken()
 def _compute_dataset(dataset: Any, output: Any, chunks: Any, append_dim: Hashable | None,
                      encoding: Mapping[Hashable, Any], options: Mapping[str, Any]) -> Any:
     named = named_chunks(chunks, dict(dataset.sizes))
