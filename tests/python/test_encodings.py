@@ -223,6 +223,22 @@ def test_a_date_before_the_end_of_the_record_is_refused():
         append(series([2.], DAYS[1:]))
 
 
+@pytest.mark.parametrize("coords", [{"time": ("time", [0., 1], {"units": "days since 2020-01-01"})},
+                                    {"ocean_time": ("time", DAYS[:2])}], ids=["undecoded", "beside"])
+def test_so_is_one_that_is_no_index_of_dates(coords):
+    days = xr.Dataset({"a": ("time", [1., 2])}, coords)
+    append(days.isel(time=[1]))
+    with pytest.raises(bw.BadInput, match="lies before its last one"):
+        append(days.isel(time=[0]))
+
+
+def test_but_profiles_are_appended_in_any_order():
+    profiles = xr.Dataset({"a": ("profile", [1., 2])}, {"date": ("profile", DAYS[:2])})
+    for one in 1, 0:
+        record = bw.compute(profiles.isel(profile=[one]), "out.nc", append_dim="profile", **QUICK)
+    assert record.a.values.tolist() == [2, 1]
+
+
 def test_a_record_of_nothing_but_text_is_not_replaced_if_another_job_has_extended_it(monkeypatch, path):
     def after_the_other(*arguments):
         monkeypatch.setattr(bw.Job, "name_steps", name_steps)

@@ -180,8 +180,8 @@ class Append:
         in_record, in_part = self._positions_of_labels(names)
         labels = self._small.variables[names[0]].to_index()
         if not in_part.size:
-            if kind_of(self._variables[names[0]].sample) == "dates" and names == [dim]:
-                self._refuse_earlier_dates(labels)
+            if len(names) == 1 and self._is_axis_of_time(names[0]):
+                self._refuse_earlier_dates(names[0], labels)
             return None
         picked = slice(in_record[0], in_record[-1] + 1) if (np.diff(in_record) == 1).all() else in_record
         if len(in_record) == len(labels) and all(self._is_same(name, self._variables[name].record[{dim: picked}])
@@ -190,11 +190,17 @@ class Append:
         raise BadInput(f"cannot append to {self._path}: it has the {dim} {labels[in_part[0]]} already, "
                        "but not all of the new values; select only what is new")
 
-    def _refuse_earlier_dates(self, labels: Any) -> None:
+    def _is_axis_of_time(self, name: Hashable) -> bool:
+        """Dates may also lie beside a dimension of profiles or members, which come in any order."""
+        are_dates = kind_of(self._variables[name].sample) == "dates" or " since " in str(
+            self._part.variables[name].attrs.get("units"))
+        return are_dates and (name == self._dim or "time" in str(self._dim).lower())
+
+    def _refuse_earlier_dates(self, name: Hashable, labels: Any) -> None:
         """Tracks, rolling means and slices of time would all be wrong in a record that is out of order."""
-        old, is_known = self._old(self._dim), ~labels.isna()
-        if old.size and (old[1:] >= old[:-1]).all() and (is_early := is_known & (self._new(self._dim) < old[-1])).any():
-            raise BadInput(f"cannot append to {self._path}: the new {self._dim} {labels[is_early][0]} lies before its "
+        old, is_known = self._old(name), ~labels.isna()
+        if old.size and (old[1:] >= old[:-1]).all() and (is_early := is_known & (self._new(name) < old[-1])).any():
+            raise BadInput(f"cannot append to {self._path}: the new {name} {labels[is_early][0]} lies before its "
                            "last one. To insert it, join the two with xarray.concat and .sortby, and compute that into "
                            "another output")
 
