@@ -26,3 +26,4 @@ Going by the noted appends alone then gave [two wrong answers](bugs/calls-read-a
 
 A machine can also fall behind after its call has returned, since the others do not wait for it. It notices that at the job which has replaced the output, and
 [leaves the program](bugs/a-stalled-machine-reads-the-output-of-a-later-job.md) before it can become the leader.
+It does so too if it would [jump over that job](bugs/a-stalled-machine-jumps-to-a-later-job.md). `session/reused_paths.cpp` has these rules.
