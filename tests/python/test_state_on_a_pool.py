@@ -358,20 +358,45 @@ def test_a_pool_has_a_cached_result_that_the_script_has_changed(tmp_path, pool, 
     assert (done.returncode, done.stdout.split()) in [(0, right.split()), (2, [])]
 
 
-@pytest.mark.known_issue("a-set-in-a-wrapped-task-has-another-order-on-a-pool")
-@pytest.mark.parametrize("lazy", [
+WRAPPED = [
+    "(ones * 1).map_blocks(walk, names, dtype='f8')",
     "ones.map_blocks(lambda one, among, block_info=None: walk(one, among), names, dtype='f8')",
-    "dask.optimize((ones * 1).map_blocks(walk, names, dtype='f8'))[0]"])
-def test_a_set_in_a_wrapped_task_has_the_clients_order(tmp_path, pool, lazy):  # noqa: F811
+    "ones.map_blocks(lambda one, **given: walk(one, given['a']), a=dask.delayed(names), dtype='f8')",
+    "ones.map_blocks(Walker(), names, dtype='f8')",
+    "dask.array.apply_along_axis(walk, 0, ones, names, dtype='f8', shape=(1,))",
+    "dask.array.reduction(ones, np.sum, functools.partial(walk, among=names), dtype='f8', keepdims=True)",
+    "xarray.apply_ufunc(walk, labelled, kwargs=dict(among=names), dask='parallelized', vectorize=True).data",
+    "labelled.map_blocks(Walker().__call__, kwargs=dict(among=names), template=labelled).data"]
+
+
+def test_a_set_in_a_wrapped_task_has_the_clients_order(tmp_path, pool):  # noqa: F811
     done = run(tmp_path, "", f"""
-        import dask.array, zlib
-        def walk(one, among): return one * zlib.crc32("".join(among).encode())
-        names, ones = set("abcdefghijklmnop"), dask.array.ones(1)
-        lazy = {lazy}
-        right = lazy.compute(scheduler="sync")[0]
-        show(lambda: lazy.compute(scheduler="sync")[0] == right)
+        import dask.array, xarray, zlib
+        def walk(one, among, axis=0, keepdims=True): return one * zlib.crc32("".join(among).encode())
+        class Walker:
+            def __call__(self, one, among): return walk(one, among)
+        labelled, arrays = xarray.DataArray(ones := dask.array.ones(1)), []
+        for form in {WRAPPED}:
+            for fused in (lambda one: [one]), dask.optimize:
+                names = set("abcdefghijklmnop")
+                arrays += fused(eval(form))
+        cells = lambda: np.array([lazy.compute(scheduler="sync")[0] for lazy in arrays])
+        right = cells()
+        show(lambda: np.flatnonzero(cells() != right))
     """, "--pool", pool)
-    assert (done.returncode, done.stdout) in [(0, "True\n"), (2, "")]
+    assert (done.returncode, done.stdout) == (0, "[]\n"), done.stderr
+
+
+def test_a_set_that_dask_copies_has_the_clients_order_or_is_refused(tmp_path, pool):  # noqa: F811
+    done = run(tmp_path, "", """
+        import xarray, zlib
+        def walk(one, among): return one * zlib.crc32("".join(among).encode())
+        ones = xarray.DataArray([1.]).chunk()
+        lazy = ones.map_blocks(walk, args=[set(map(str, range(300)))], template=ones)
+        right = float(lazy[0].compute(scheduler="sync"))
+        show(lambda: float(lazy[0].compute(scheduler="sync")) == right)
+    """, "--pool", pool)
+    assert done.stdout == "True\n" or "the order of the set `among`" in done.stderr, done.stderr
 
 
 @pytest.mark.known_issue("a-pool-refuses-a-helper-that-was-compiled-for-another-caller")

@@ -11,7 +11,6 @@ import dis
 import enum
 import functools
 import inspect
-import itertools
 import numbers
 import random
 import sys
@@ -23,7 +22,7 @@ from typing import Any
 import numpy as np
 
 from ._code import imports_of, instructions, is_analysts, is_analysts_code, names_in_code, variables_of
-from ._digest import _kinds, is_gone
+from ._digest import is_gone
 from ._variables import referents
 from .._errors import BadInput
 
@@ -161,36 +160,6 @@ def _is_own_function(value: Any) -> bool:
 def own_functions(code: Iterable[Any]) -> list[Any]:
     """They are further roots for `Orders`, which does not look for them in a library's objects, such as a graph."""
     return list(filter(_is_own_function, code))
-
-
-def is_layer(value: Any) -> bool:
-    kind: Any = type(value)
-    return bool(_kinds(kind) & {"dask.Blockwise", "dask.MaterializedLayer"})
-
-
-def _call_in(task: Any) -> tuple[Any, Iterable[Any], dict[str, Any]]:
-    """The function, arguments and keywords of a task of Dask. xarray's `map_blocks` puts a wrapper before them."""
-    if type(task) is tuple:
-        is_wrapped = [type(one) for one in task[2:4]] == [list, dict]
-        return (task[1], task[2], task[3]) if is_wrapped else (task and task[0], task[1:], {})
-    return (task.func, task.args, task.kwargs) if type(task).__name__ == "Task" else (None, (), {})
-
-
-def arguments_in(layers: Iterable[Any]) -> list[Any]:
-    """Further roots for `Orders`: what these layers of Dask pass to the analyst's functions."""
-    found: dict[Any, Any] = {}
-    for layer in layers:
-        for function, given, keywords in map(_call_in, [layer.task] if hasattr(layer, "task") else layer.values()):
-            if hasattr(layer, "task"):  # Its task only refers to these.
-                given = [one for one, _ in layer.indices]
-            if type(function) is functools.partial:
-                function, given, keywords = function.func, [*function.args, *given], function.keywords | keywords
-            if _is_own_function(function):
-                code = function.__code__
-                names = itertools.chain(code.co_varnames[:code.co_argcount], itertools.repeat(""))
-                found |= {(name, id(one)): types.SimpleNamespace(**{name: one})
-                          for name, one in [*zip(names, given), *keywords.items()] if _parts(one) or _is_set(one)}
-    return list(found.values())
 
 
 def _is_generated(code: types.CodeType) -> bool:

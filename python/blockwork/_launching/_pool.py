@@ -13,7 +13,8 @@ from typing import Any, TypeVar
 from .. import _engine
 from .._errors import BadInput, JobFailed
 from .._fingerprint import _identity
-from .._fingerprint._orders import Orders, arguments_in, own_functions
+from .._fingerprint._orders import Orders, own_functions
+from .._fingerprint._task_arguments import arguments_in
 from .._reading import _arrays_ahead
 from . import _notebook, _options
 

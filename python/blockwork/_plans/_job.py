@@ -22,7 +22,8 @@ from .._reading._adjacency import Adjacency
 from .._fingerprint._call_site import call_site
 from .._fingerprint._code import is_analysts_code
 from .._fingerprint._digest import Digest, as_input, digest_of
-from .._fingerprint._orders import Orders, arguments_in, is_layer, own_functions
+from .._fingerprint._orders import Orders, own_functions
+from .._fingerprint._task_arguments import arguments_in, is_layer
 from .._reading._dimensions import joined_lessons, names_of
 from .._errors import BadInput, warn
 from ._grid import Grid, Neighbors, Windows, neighbors_named
