@@ -15,8 +15,9 @@ from test_one_answer import pool  # noqa: F401
 HEAD = """
 import functools, numpy as np, blockwork as bw, sea
 hidden = lambda: getattr(sea, "DENSITY".lower())()
-def show(load):
+def show(load, *left_out):
     job = bw.Job(blocks=1)
+    job.leave_out_of_fingerprint(*left_out)
     job.self_contained()
     job.load(load, rereadable=True)
     states = job.gather(lambda state: [state])
@@ -57,6 +58,31 @@ SENT = {
                 flags.is_loaded, table[:] = True, 2
             return table[0]
     """, "sea.density()\nshow(hidden)", "2.0"),
+    "a flag and a table that are left out": ("""
+        import flags
+        table = np.zeros(40_000)
+        def density():
+            if not flags.is_loaded:
+                flags.is_loaded, table[:] = True, 2
+            return table[0]
+    """, "sea.density()\nshow(sea.density, 'is_loaded', 'table')", "2.0"),
+    "a setting behind an accessor": ("""
+        import xarray
+        _base, huge = 1, np.ones(5_000_000)
+        xarray.register_dataarray_accessor("salt")(lambda array: _base)
+        def density(): return xarray.DataArray(0).salt
+    """, "sea._base = 2\nshow(sea.density)", "2"),
+    "a module whose name is in a variable": ("_base = 1\ndensity = lambda: _base", """
+        import importlib
+        name, sea._base = "sea", 2
+        show(lambda: importlib.import_module(name).density())
+    """, "2"),
+    "a module that has only been tried": ("""
+        import os, time, xarray
+        os.path.exists("grid.nc") or xarray.DataArray([3]).to_netcdf("grid.nc")
+        STARTED, grid, scale = time.time(), xarray.open_dataarray("grid.nc"), functools.cache(lambda: 2)
+        def density(): return grid.values[0] * scale()
+    """, "sea.density()\nshow(hidden)", "6"),
     "an object from before a reload": ("class Old: pass\nold = Old()", """
         import importlib, pathlib
         pathlib.Path("sea.py").write_text("def density(): return 4")
@@ -89,10 +115,7 @@ SENT = {
         water = Water()
         density = lambda: water.kind.value + water.base
     """, "sea.water.kind, sea.Water.base = sea.Kind.SALT, 1000\nshow(hidden)", "1025"),
-    "a setting beside a log": ("BASE, log = 1, None\ndensity = lambda: BASE",
-                               "sea.BASE, sea.log = 2, open('log', 'w')\nshow(hidden)", "2"),
     "a handle": (HANDLE, "sea.density()\nshow(hidden)", "1000"),
-    "a handle beside a setting": (HANDLE, "sea.density()\nsea.BASE = 1025\nshow(hidden)", "1025"),
     "a handle in a callback that catches errors": (HANDLE, """
         def load():
             try: return hidden()
@@ -100,13 +123,6 @@ SENT = {
         load()
         show(load)
     """, "1000"),
-    "a handle in a default, which a flag guards": ("""
-        import flags, threading
-        def density(handles=[]):
-            if not flags.is_loaded:
-                flags.is_loaded, handles[:] = True, [threading.Lock()]
-            return len(handles)
-    """, "sea.density()\nshow(hidden)", "1"),
     "a lock beside a filled default": ("""
         import threading
         def density(memo={}, lock=threading.Lock()):
@@ -205,13 +221,27 @@ SENT = {
         show(lambda: len(table.query("a > @limit").query(below)))
     """, "2"),
 }
-MISSED = {"a list under other names", "a list that is a default", "a large table", "a private setting",
-          "a setting beside what is no data", "a flag whose table is in another module", "a choice of function",
-          "an object and its class", "a setting beside a log", "a handle in a default, which a flag guards"}
-IS_MISSED = pytest.mark.known_issue("a-pool-misses-a-setting-beside-a-large-table")
 
 # The module, the script, what that prints on a pool, and a part of the refusal that follows.
 REFUSED = {
+    "a setting beside a log": ("BASE, log = 1, None\ndensity = lambda: BASE",
+                               "sea.BASE, sea.log = 2, open('log', 'w')\nshow(hidden)", "", "`sea.log`"),
+    "a handle beside a setting": (HANDLE, "sea.density()\nsea.BASE = 1025\nshow(hidden)", "", "`sea.handle`"),
+    "a handle in a default, which a flag guards": ("""
+        import flags, threading
+        def density(handles=[]):
+            if not flags.is_loaded:
+                flags.is_loaded, handles[:] = True, [threading.Lock()]
+            return len(handles)
+    """, "sea.density()\nshow(hidden)", "", "`sea.density.handles`"),
+    "a set-up that converts a table": ("""
+        depths = np.array([100., 200.])
+        @functools.cache
+        def set_up(): depths[:] /= 100
+        def density(): return set_up() or depths.sum()
+    """, "sea.density()\nshow(hidden)", "", "sea.set_up.cache_clear()"),
+    "a table that is too large": ("mask = None\ndensity = lambda: mask is None",
+                                  "sea.mask = np.ones(5_000_000)\nshow(hidden)", "", "too large"),
     "a set among the settings, from which another is made": (
         "", "given = dict(k={'z'}, a=set('abcdefghijklmnop'), b=1)\nshow(lambda: list(given['a'] | given['k']))", "",
         "`given[]`"),
@@ -262,12 +292,6 @@ CACHED = {
         gain = 100
         show(lambda: times(2) + times(7))
     """, "702"),
-    "a set-up that converts a table": ("""
-        depths = np.array([100., 200.])
-        @functools.cache
-        def set_up(): depths[:] /= 100
-        def density(): return set_up() or depths.sum()
-    """, "sea.density()\nshow(hidden)", "3.0"),
 }
 
 
@@ -279,7 +303,7 @@ def run(folder, module, script, *options):
                           timeout=TIMEOUT_SECONDS, env=os.environ | {"PYTHONHASHSEED": "random"})
 
 
-@pytest.mark.parametrize("row", [pytest.param(row, marks=IS_MISSED if row in MISSED else ()) for row in SENT])
+@pytest.mark.parametrize("row", SENT)
 def test_a_pool_has_the_clients_state(tmp_path, pool, row):  # noqa: F811
     module, script, right = SENT[row]
     done = run(tmp_path, module, script, "--pool", pool)
@@ -291,6 +315,17 @@ def test_or_else_it_refuses_the_job(tmp_path, pool, row):  # noqa: F811
     module, script, right, refusal = REFUSED[row]
     done = run(tmp_path, module, script, "--pool", pool)
     assert (done.returncode, done.stdout.split()) == (2, right.split()) and refusal in done.stderr, done.stderr
+
+
+@pytest.mark.known_issue("a-pool-misses-a-setting-beside-a-large-table")
+@pytest.mark.parametrize("module, script", [
+    (HANDLE.replace("BASE", "_base"), "sea.density()\nsea._base = 2\nshow(hidden)"),
+    ("import codecs\n_base = 1\ncodecs.register_error('sea', lambda error: (str(_base), 1))\n"
+     "def density(): return bytes([255]).decode(errors='sea')", "sea._base = 2\nshow(sea.density)")],
+    ids=["beside a handle", "behind a library's registry"])
+def test_a_pool_has_a_private_setting(tmp_path, pool, module, script):  # noqa: F811
+    done = run(tmp_path, module, script, "--pool", pool)
+    assert (done.returncode, done.stdout) in [(0, "2\n"), (2, "")]
 
 
 def test_a_job_runs_although_an_unused_value_differs_on_some_machines(jobs, monkeypatch):

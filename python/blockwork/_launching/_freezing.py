@@ -8,7 +8,7 @@ import io
 import pickle
 import re
 import sys
-from collections.abc import Collection, Iterable
+from collections.abc import Callable, Collection, Iterable
 from typing import Any, cast
 
 import cloudpickle
@@ -29,6 +29,8 @@ from ._held_files import HeldByXarray, recipe_of_map
 from ._imported_values import ReceivedValues, SentValues
 from ._loaded_code import LoadedCode
 from ._module_settings import ModuleSettings
+from ._module_state import ModuleState
+from ._module_variables import analysts_modules
 from ._settings import Settings
 from ._shared_objects import Place, SharedObjects
 
@@ -229,7 +231,28 @@ def frozen(value: Any) -> bytes:
     return freezer.file.getvalue()
 
 
+def _frozen_with_references(value: Any, reference_to: Callable[[Any], Any]) -> bytes:
+    (freezer := type("Freezer", (Freezer,), {"persistent_id": staticmethod(reference_to)})()).dump(value)
+    return freezer.file.getvalue()
+
+
+def _own_accessors() -> set[str]:
+    """The names under which the analyst's code is registered with xarray or pandas."""
+    classes = {"xarray": ("DataArray", "Dataset", "DataTree"), "pandas": ("DataFrame", "Index", "Series")}
+    return {name for package, kinds in classes.items() for kind in kinds
+            for name, one in vars(getattr(sys.modules.get(package), kind, object)).items()
+            if type(one).__name__.endswith("Accessor") and is_analysts_code(getattr(one, "_accessor", None))}
+
+
 class _DigestOfThawed(Digest):
+    def may_look_up_members(self) -> bool:
+        """Whether the code that it has met may take members from the analyst's modules that it has not hashed."""
+        owners = {owner for owner, members in self._holders.values() if members is not vars(sys.modules["__main__"])}
+        takes_by_text = self._words & {"attrgetter", "getattr", "getmembers", "hasattr", "methodcaller"}
+        return bool((owners - {""} and takes_by_text) or "globals()" in owners or {"sys", "modules"} <= self._words
+                    or self._words & {"__import__", "__subclasses__", "import_module", *_own_accessors()}
+                    or any(name in self.left_out for _, name in self._taken))
+
     def _parts(self, value: Any) -> Iterable[Any]:
         return super()._parts(set(value) if issubclass(type(value), InOrder) else value)
 
@@ -258,6 +281,8 @@ class Fingerprint:
         self._hash = (digest := _DigestOfThawed(self._left_out)).of(self._parts, steps)
         self.imports = sorted({name for code in digest.code if inspect.isfunction(code) and is_analysts_code(code)
                                for name in imports_of(code) if name in sys.modules and is_analysts(name)})
+        if digest.words() & {"__import__", "import_module"}:  # which may be given a variable
+            self.imports += sorted(digest.words() & analysts_modules().keys())
         self.imports += sorted(freezer.libraries)  # or a closure of theirs would pass for the analyst's
         sent = set(map(id, freezer.code))
         self._names = {name: one for name, one in vars(sys.modules["__main__"]).items() if id(one) in sent}
@@ -267,7 +292,9 @@ class Fingerprint:
         self.generators = freezer.shared.generators()
         self.generators.add_hidden(digest.values_met())
         self._settings, self._code = Settings(), LoadedCode()
-        self._of_modules = ModuleSettings() if freezer.code else None
+        self._of_modules: Any = freezer.code and (
+            ModuleState(_frozen_with_references, freezer.memo.copy(), self._left_out) if digest.may_look_up_members()
+            else ModuleSettings())
         self._in_queries = _named_in_queries(freezer.code, digest.words())
         refuse_stale_functions(digest.values_met() if "numba" in sys.modules else ())
         self._orders = orders.digests(_digest_of_thawed)
