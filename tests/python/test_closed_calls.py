@@ -77,6 +77,7 @@ FIELDS = {
     "a running sum": (True, lambda sea: sea.u.cumsum("x").shift(y=1)),
     "a derivative": (True, lambda sea: sea.u.differentiate("x")),
     "a monthly anomaly": (True, lambda sea: sea.u.groupby("time.month") - sea.u.groupby("time.month").mean()),
+    "a coordinate of text": (True, lambda sea: sea.to_dataarray()),
     "map_blocks": (False, lambda sea: like(sea, sea.u.data.map_blocks(twice))),
     "apply_ufunc": (False, lambda sea: xr.apply_ufunc(twice, sea.u, dask="parallelized") + 1),
     "a function in disguise": (False, lambda sea: like(sea, sea.u.data.map_blocks(
@@ -194,3 +195,23 @@ def test_so_it_does_the_coordinates_of_its_output(tmp_path, name, coordinate, by
         return json.loads((tmp_path / folder / "job.json").read_text())["fingerprint"]
 
     assert fingerprint("first", 1) == fingerprint("again", 1) != fingerprint("other", 2)
+
+
+READ_BY_THE_SCRIPT = {
+    "a map of groups": lambda u, given: bw.reduce(u, "mean", by=given.basin),
+    "groups in a coordinate": lambda u, given: bw.reduce(u.assign_coords(zone=given.zone), "mean", by="zone"),
+    "the label of a lone number": lambda u, given: bw.reduce(u.assign_coords(at=given.limit), "sum", output="out.nc"),
+    "a bound": lambda u, given: bw.label(u, above=given.limit),
+    "a start": lambda u, given: bw.advect(u, u, [1], [1], step=0.25, start=given.limit, sphere=False),
+}
+
+
+@pytest.mark.parametrize("row", READ_BY_THE_SCRIPT)
+def test_the_cells_that_the_script_reads_of_an_argument_count(sea, row):
+    def identity(number):
+        basin = np.indices((32, 32))[number] // 16
+        xr.Dataset(dict(basin=(("y", "x"), basin), zone=("x", np.arange(32) > number), limit=number)).to_netcdf("by.nc")
+        with xr.open_dataset("by.nc") as given:
+            return launch_of(READ_BY_THE_SCRIPT[row], sea.u.assign_coords(time=np.arange(8.)), given)[1]
+
+    assert identity(0) == identity(0) != identity(1)

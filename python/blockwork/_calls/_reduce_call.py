@@ -16,7 +16,7 @@ from .._plans._block import Answer
 from .._reading import _input
 from .._reading._graphs import given_name
 from .._writing._attribute_rules import without_epoch, without_storage
-from ._dataset_call import DatasetCall, as_dask, check_fits_in_script
+from ._dataset_call import DatasetCall, as_dask, check_fits_in_script, identity_of
 from ._folding import FoldedInputs, Folding
 from ._groups import Groups, names_of_groups, names_of_labels
 from ._library import load_xarray
@@ -183,4 +183,5 @@ class ReduceCall:
         def to_write(result: Any) -> Any:
             return result.get(answer).rename(*self._variables) if self._dataset is None else result.get(answer)
 
-        return as_dask(call.run_and_write(to_write, output).get(answer))
+        labels = identity_of({name: one for name, one in self._request.coords.items() if one.chunks is None})
+        return as_dask(call.run_and_write(to_write, output, labels).get(answer))

@@ -7,6 +7,7 @@ from typing import Any
 import numpy as np
 
 from .. import _engine
+from .._fingerprint._digest import digest_of
 from ._folding import Box, FoldedInputs, Folding
 from ._request import Request
 
@@ -20,7 +21,7 @@ class Reduction:
         engine: the bw::Reduction.
         sizes: of the result.
         result_folding: how the result lies on the engine's axes.
-        identity: what the engine does not know of the result, for the job's fingerprint.
+        identity: the result's layout, and the groups unless the blocks read them, for the job's fingerprint.
     """
 
     def __init__(self, request: Request, variable: Any, folding: Folding, inputs: FoldedInputs,
@@ -46,7 +47,9 @@ class Reduction:
         self.engine = _engine.Reduction(
             statistics, folding.shape, reduced, self._engine_groups(variable, inputs),
             None if weights is None else inputs.field(weights, folding.narrowed_to(weights.dims)), request.fractions)
-        self.identity = repr((request.reduced, self.sizes, folding.axes,
+        codes = groups and not groups.are_read_by_blocks and digest_of(
+            [list(groups.sizes), groups.codes.transpose(*groups.sizes).values])
+        self.identity = repr((request.reduced, self.sizes, folding.axes, codes,
                               groups and [one.variable is variable for one in groups.classes]))
 
     def _engine_groups(self, variable: Any, inputs: FoldedInputs) -> Any:

@@ -24,7 +24,7 @@ from .._reading._xarray import Files
 _PACKAGES = {
     "blockwork", "bottleneck", "builtins", "cftime", "collections", "copy", "copyreg", "cytoolz", "dask", "datetime",
     "dateutil", "decimal", "flox", "fractions", "functools", "itertools", "math", "numbagg", "numpy", "operator",
-    "opt_einsum", "pandas", "pathlib", "pytz", "scipy", "toolz", "xarray", "zoneinfo"}
+    "opt_einsum", "pandas", "pathlib", "pyarrow", "pytz", "scipy", "toolz", "xarray", "zoneinfo"}
 
 
 def _is_known(code: Any) -> bool:

@@ -308,7 +308,7 @@ def declare(job: Any, u: Any, v: Any, x: Any, y: Any, step: Any, start: Any, end
     for name, seeds, axis in ("x", flat[0], 2), ("y", flat[1], 1):
         if axis not in job.grid._periodic_axes:
             _warn_of_seeds_outside(seeds, axes[axis], name, described[axis], sphere)
-    job._identity.append(repr((hashlib.sha256(b"".join(flat)).hexdigest(), axes, sphere, scale)))
+    job._identity.append(repr((hashlib.sha256(b"".join(flat)).hexdigest(), axes, sphere, scale, first, last, steps)))
     positions_of = _engine.advect(job._plan, job._field(u), job._field(v), axes, sphere, scale, *flat, first, last,
                                   steps, every if record_every else 0)
 
