@@ -79,7 +79,6 @@ def test_a_sharded_store_is_not_called_replaced(dtype):
     assert bw.reduce(xr.open_zarr("mask.zarr").mask, "sum", self_contained=True).item() == 64
 
 
-@pytest.mark.known_issue("a-hard-link-to-a-library-refuses-a-waiting-call")
 def test_a_new_link_to_a_library_does_not_matter(monkeypatch, tmp_path):
     subprocess.run(["cc", "-shared", "-x", "c", os.devnull, "-o", "libsea.so"], check=True)
     (tmp_path / "linked_sea.py").write_text(

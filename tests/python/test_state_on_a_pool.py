@@ -434,7 +434,6 @@ def test_a_set_that_dask_copies_has_the_clients_order_or_is_refused(tmp_path, po
     assert done.stdout == "True\n" or "the order of the set `among`" in done.stderr, done.stderr
 
 
-@pytest.mark.known_issue("a-pool-refuses-a-helper-that-was-compiled-for-another-caller")
 def test_a_helper_that_was_compiled_for_another_caller_is_sent(tmp_path, pool):  # noqa: F811
     done = run(tmp_path, "", """
         import numba
@@ -446,7 +445,6 @@ def test_a_helper_that_was_compiled_for_another_caller_is_sent(tmp_path, pool): 
     assert done.stdout == "1.0\n", done.stderr
 
 
-@pytest.mark.known_issue("a-pool-aligns-a-field-of-a-packed-record")
 def test_a_field_of_a_packed_record_gives_the_same_bits(tmp_path, pool):  # noqa: F811
     script = """
         speed = np.zeros(100_000, "i1, f4")["f1"]

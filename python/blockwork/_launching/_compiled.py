@@ -6,7 +6,7 @@ Numba does not remember those values. So the client compiles the function again,
 import collections
 import re
 import weakref
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from types import FunctionType, ModuleType
 from typing import Any
 
@@ -69,22 +69,24 @@ def _is_stale(dispatcher: Any, compiled: Any, inherited: dict[str, Any]) -> bool
     return bool((found := new_lines()) and found & new_lines())
 
 
+def _choices(dispatcher: Any, compiled: Any) -> Iterator[dict[str, Any]]:
+    """A function inherits these options from the caller for which it was compiled, which the job need not name."""
+    yield {}
+    if type(dispatcher).__name__ == "CPUDispatcher":
+        context = compiled.target_context
+        yield {"fastmath": context.fastmath, "forceinline": bool(compiled.fndesc.inline),
+               "error_model": "python" if context.error_model.raise_on_fp_zero_division else "numpy"}
+
+
 def refuse_stale_functions(values: Iterable[Any]) -> None:
     dispatchers = [one for one in map(_dispatcher_of, values) if one is not None and one.overloads]
-    # A function inherits these options from the caller for which it was compiled, which the job need not name.
-    fast = [False, True, *(flags for one in dispatchers if type(flags := one.targetoptions.get("fastmath")) is set)]
-    inherited: list[dict[str, Any]] = [
-        {}, *({"fastmath": flags, "error_model": model} for flags in fast for model in ("python", "numpy"))]
-    if any(one.targetoptions.get("forceinline") for one in dispatchers):
-        inherited += [options | {"forceinline": True} for options in inherited]
     for dispatcher in dispatchers:
         function = dispatcher.py_func
         if not is_analysts_code(function) or all(_is_librarys(name, one) for name, _, one in variables_of(function)):
             continue
         state = digest_of(function), len(dispatcher.overloads)
         versions = list(dispatcher.overloads.values()) if _passed.get(dispatcher) != state else []
-        choices: list[Any] = inherited if type(dispatcher).__name__ == "CPUDispatcher" else [{}]
-        if any(all(_is_stale(dispatcher, one, options) for options in choices) for one in versions):
+        if any(all(_is_stale(dispatcher, one, options) for options in _choices(dispatcher, one)) for one in versions):
             raise BadInput(f"Numba has compiled `{function.__name__}` with other values than its variables have now, "
                            "and a pool's machines would use the new ones: define that function again, or run this job "
                            "here, with pool=False")

@@ -24,6 +24,7 @@ from .._plans._block import Answer, Merged
 from .._plans._grid import Grid
 from .._reading._datasets import Dataset, Variable
 from .._reading._xarray import _NETCDF
+from .._workers._layouts import array_from, cells_in, layout_of
 from ._compiled import refuse_stale_functions
 from ._held_files import HeldByXarray, recipe_of_map
 from ._imported_values import ReceivedValues, SentValues
@@ -56,26 +57,6 @@ def _restore_table(table: Any, sent: tuple[Any, dict[str, Any]]) -> None:
     if state is not None:
         table.__setstate__(state)
     vars(table).update(added)
-
-
-def _closed_up_strides(view: np.ndarray) -> list[int]:
-    """NumPy adds in the order of memory, and joins axes that have no gap between them. These strides keep that order,
-    and make each gap one cell wide."""
-    strides, extent, own_extent = [0] * view.ndim, view.itemsize, view.itemsize
-    for axis in sorted(range(view.ndim), key=lambda axis: (abs(view.strides[axis]), -axis)):
-        if (own := view.strides[axis]) and view.shape[axis] > 1:
-            step = extent + (0 if abs(own) == own_extent else view.itemsize)
-            strides[axis] = step if own > 0 else -step
-            extent, own_extent = step * view.shape[axis], abs(own) * view.shape[axis]
-    return strides
-
-
-def _with_strides(cells: np.ndarray, strides: list[int]) -> np.ndarray:
-    spans = [stride * (length - 1) for stride, length in zip(strides, cells.shape)]
-    memory = np.empty(sum(abs(span) for span in spans) // cells.itemsize + 1, cells.dtype)
-    view: np.ndarray = np.ndarray(cells.shape, cells.dtype, memory, -sum(span for span in spans if span < 0), strides)
-    view[...] = cells
-    return view
 
 
 def _stencil(kernel: Any, mode: str, options: dict[str, Any]) -> Any:
@@ -169,8 +150,8 @@ class Freezer(cloudpickle.Pickler):
             return recipe_of_map(value)
         if type(value) is np.ma.MaskedArray:  # Its own pickle has a soft mask, and always a whole one.
             return _masked, (value.data, np.ma.getmask(value), vars(value).get("_fill_value"), value.hardmask)
-        if type(value) is np.ndarray and value.dtype.kind in "biufc" and not value.flags.forc:
-            return _with_strides, (np.ascontiguousarray(value), _closed_up_strides(value))
+        if type(value) is np.ndarray and value.dtype.kind in "biufc" and (layout := layout_of(value)) not in ("C", "F"):
+            return array_from, (cells_in(value, layout), value.shape, value.dtype, layout, False)
         if type(value).__name__ in _NETCDF:
             self.in_netcdf.append(value)
         if "xarray.DataArray" in kinds or "xarray.Dataset" in kinds:

@@ -89,13 +89,23 @@ def _version_loaded(module: ModuleType, path: str) -> Any:
         return None
 
 
+def _version_of_library(path: str) -> tuple[int, ...]:
+    return *version(path), os.stat(path).st_ino
+
+
+def _is_same_library(loaded: Any, found: Any) -> bool:
+    """A new hard link changes a file's ctime. No other file can get the inode of one that the client has mapped."""
+    return loaded == found or bool(loaded and found and loaded[:2] == found[:2] and (
+        loaded[2] == found[2] or loaded[3] == found[3]))
+
+
 def _libraries() -> dict[str, Any]:
     """The version of each compiled library that is loaded, but for the system's. None if it has been replaced."""
     found: dict[str, Any] = {}
     for name in {name for _, _, name in mappings() if re.search(r"\.so[.\d]*( \(deleted\))?$", name)}:
         path = name.removesuffix(" (deleted)")
         if not path.startswith(("/lib", "/usr/lib")) and found.get(path, True):
-            found[path] = version(path) if name == path and os.path.exists(path) else None
+            found[path] = _version_of_library(path) if name == path and os.path.exists(path) else None
     return found
 
 
@@ -124,7 +134,7 @@ class LoadedCode:
     def check(self) -> None:
         """On a machine, once it has loaded the job. A module that the job does not use may differ."""
         for path, loaded in _libraries().items():
-            if self._libraries.get(path, loaded) != loaded:
+            if not _is_same_library(self._libraries.get(path, loaded), loaded):
                 raise _changed(path)
         for name in self._modules.keys() & sys.modules.keys():
             self.find_spec(name)
@@ -133,7 +143,8 @@ class LoadedCode:
     def find_spec(self, name: str, path: Any = None, target: Any = None) -> None:
         """Python asks this before a callback imports a module."""
         file, loaded = self._modules.get(name, ("", None))
-        if os.path.exists(file) and version(file) != loaded:
+        if os.path.exists(file) and not (
+                _is_same_library(loaded, _version_of_library(file)) if file[-3:] == ".so" else version(file) == loaded):
             raise _changed(file)
 
 
