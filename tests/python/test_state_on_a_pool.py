@@ -171,6 +171,16 @@ SENT = {
         kernel(2.)
         show(lambda: kernel(2.))
     """, "4.0"),
+    "compiled helpers that were first called otherwise": ("""
+        import numba
+        is_land = numba.njit(lambda depth: np.isnan(depth))
+        kernel = numba.njit(fastmath=True)(lambda depth: is_land(depth))
+    """, """
+        import numba
+        third = numba.njit(lambda depth: depth / 3)
+        sea.is_land(1.), numba.njit(fastmath=True)(lambda depth: third(depth))(1.)
+        show(lambda: f"{sea.kernel(np.nan)} {third(5.)}")
+    """, "True 1.6666666666666665"),
     "a set that Dask passes, and that is only counted": ("", """
         import dask.array
         lazy = dask.array.ones(1).map_blocks(lambda one, among: one * len({"a", "z"} & among), set("abc"), dtype="f8")
@@ -317,7 +327,7 @@ def test_or_else_it_refuses_the_job(tmp_path, pool, row):  # noqa: F811
     assert (done.returncode, done.stdout.split()) == (2, right.split()) and refusal in done.stderr, done.stderr
 
 
-@pytest.mark.known_issue("a-pool-misses-a-setting-beside-a-large-table")
+@pytest.mark.known_issue("a-pool-misses-a-private-setting")
 @pytest.mark.parametrize("module, script", [
     (HANDLE.replace("BASE", "_base"), "sea.density()\nsea._base = 2\nshow(hidden)"),
     ("import codecs\n_base = 1\ncodecs.register_error('sea', lambda error: (str(_base), 1))\n"

@@ -4,9 +4,11 @@ Numba does not remember those values. So the client compiles the function again,
 """
 
 import collections
+import contextlib
+import pickle
 import re
 import weakref
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from types import FunctionType, ModuleType
 from typing import Any
 
@@ -69,13 +71,62 @@ def _is_stale(dispatcher: Any, compiled: Any, inherited: dict[str, Any]) -> bool
     return bool((found := new_lines()) and found & new_lines())
 
 
+def _options_of(compiled: Any) -> dict[str, Any]:
+    """A function inherits these from the caller for which it was compiled, which the job need not name."""
+    context = compiled.target_context
+    return {"fastmath": set(getattr(context.fastmath, "flags", ())), "forceinline": bool(compiled.fndesc.inline),
+            "error_model": "python" if context.error_model.raise_on_fp_zero_division else "numpy"}
+
+
 def _choices(dispatcher: Any, compiled: Any) -> Iterator[dict[str, Any]]:
-    """A function inherits these options from the caller for which it was compiled, which the job need not name."""
     yield {}
     if type(dispatcher).__name__ == "CPUDispatcher":
-        context = compiled.target_context
-        yield {"fastmath": context.fastmath, "forceinline": bool(compiled.fndesc.inline),
-               "error_model": "python" if context.error_model.raise_on_fp_zero_division else "numpy"}
+        yield _options_of(compiled)
+
+
+def _heirs(values: Iterable[Any]) -> dict[tuple[str, int, int], Any]:
+    """The analyst's functions that leave `fastmath` to their first caller, by their names, lines and numbers.
+    One with a cache on disk gets the client's code from there."""
+    found, counts = {}, collections.Counter[tuple[str, int]]()
+    for one in values:
+        if type(one).__name__ == "CPUDispatcher" and is_analysts_code(one.py_func) and not (
+                one.stats.cache_path or one.targetoptions.keys() & {"fastmath", "parallel"}):  # which starts threads
+            counts[name := (one.py_func.__qualname__, one.py_func.__code__.co_firstlineno)] += 1
+            found[*name, counts[name]] = one
+    return found
+
+
+def _versions_of(dispatcher: Any) -> Iterator[tuple[bytes, dict[str, Any]]]:
+    """The types of the arguments of each, if they can be pickled, and its options."""
+    for compiled in dispatcher.overloads.values():
+        if not compiled.objectmode and not isinstance(compiled.type_annotation, str):
+            with contextlib.suppress(Exception):
+                yield pickle.dumps(compiled.signature.args), _options_of(compiled)
+
+
+class InheritedOptions:
+    """A machine may come to a helper through another caller than the client did, and `fastmath` drops tests for NaN."""
+
+    def __init__(self, values: list[Any]) -> None:
+        self._versions = {key: list(_versions_of(heir)) for key, heir in _heirs(values).items() if heir.overloads}
+        options = [*(one.targetoptions for one in map(_dispatcher_of, values) if one is not None),
+                   *(own for versions in self._versions.values() for _, own in versions)]
+        if not any(one.get("fastmath") for one in options):
+            self._versions = {}
+
+    def compile(self, values: Callable[[], list[Any]]) -> None:
+        """On a machine, it makes the versions that the client has. Any others inherit as they would in the client."""
+        heirs = [(heir, heir.targetoptions, self._versions[key])
+                 for key, heir in _heirs(values() if self._versions else []).items() if self._versions.get(key)]
+        for heir, own, versions in heirs:  # since compiling one compiles those that it calls
+            heir._compiler.targetoptions = versions[0][1] | own
+        for heir, own, versions in reversed(heirs):
+            for arguments, options in versions:
+                heir._compiler.targetoptions = options | own
+                with contextlib.suppress(Exception):  # A callback that needs this version says why it fails.
+                    heir.compile(pickle.loads(arguments))
+        for heir, own, _ in heirs:
+            heir._compiler.targetoptions = own
 
 
 def refuse_stale_functions(values: Iterable[Any]) -> None:

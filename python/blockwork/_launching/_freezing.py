@@ -25,7 +25,7 @@ from .._plans._grid import Grid
 from .._reading._datasets import Dataset, Variable
 from .._reading._xarray import _NETCDF
 from .._workers._layouts import array_from, cells_in, layout_of
-from ._compiled import refuse_stale_functions
+from ._compiled import InheritedOptions, refuse_stale_functions
 from ._held_files import HeldByXarray, recipe_of_map
 from ._imported_values import ReceivedValues, SentValues
 from ._loaded_code import LoadedCode
@@ -277,7 +277,8 @@ class Fingerprint:
             ModuleState(_frozen_with_references, freezer.memo.copy(), self._left_out) if digest.may_look_up_members()
             else ModuleSettings())
         self._in_queries = _named_in_queries(freezer.code, digest.words())
-        refuse_stale_functions(digest.values_met() if "numba" in sys.modules else ())
+        refuse_stale_functions(met := digest.values_met() if "numba" in sys.modules else [])
+        self._inherited = InheritedOptions(met)
         self._orders = orders.digests(_digest_of_thawed)
         self._roots = roots if self._orders else []
         walked = {id(one) for _, one in orders.sets}
@@ -311,6 +312,7 @@ class Fingerprint:
                            "changed an array since you gave it to a step, give the step a copy")
         if self._of_modules:
             self._of_modules.apply()
+        self._inherited.compile(lambda: self._values_met(steps))
         for function, variables in self._in_queries:
             function.__globals__.update(variables)
         here = Orders(self._roots, self._left_out).digests(_digest_of_thawed) if self._orders else {}
