@@ -34,9 +34,21 @@ Independent checks found a new fault after each repair.
 
 ## The choice
 
-A module is sent its small, public settings only if they are all of its state, as in 5ae7892d. That misses only what a job reads indirectly, while the faults above also hit jobs that never used the value. `test_state_on_a_pool.py` keeps their cases for the next attempt.
+Those faults also hit jobs that never used the value. So the whole state now goes only with a job that can reach what the digest does not cover. That is one which holds a module of the analyst's and calls `getattr` or the like, or which uses `globals()` in a module, `sys.modules`, `import_module`, `__subclasses__`, an accessor of the analyst's, or a module's variable that is left out of the fingerprint.
+Any other job gets the small, public settings of modules that have no other state, as in 5ae7892d.
 
-## What sending all state cost
+| the earlier fault | why it cannot return |
+| --- | --- |
+| A machine asked, and the job began again | The state goes with the first call, and nobody asks |
+| A view was filled in place | Variables are only bound anew. A view is sent as its place in the array beneath it |
+| A callback swallowed a refusal | A job is refused before it runs, or not at all |
+| One default took the others with it | Each variable and each default has its own pickle, which a machine loads only if its value differs |
+
+If a differing value cannot be sent, or the client has more in a `functools.cache`, a machine takes nothing. It then refuses the job if a public variable differs that is no handle, start time or array of xarray. At first those arrays counted too, which refused a script that had only read a Dataset and filled a cache. [That leaves a few settings missed](bugs/a-pool-misses-a-private-setting.md).
+
+With a module that has 160 MB and about 50 kinds of objects of libraries, five such calls took 5.8 to 6.3 s each, against 4.5 to 5.8 s before, on three busy cores.
+
+## What the undone version cost
 
 These are single runs on a busy host, with a pool of two machines.
 

@@ -1,6 +1,6 @@
 # A pool refuses a waiting call if a hard link to a loaded library is made or removed
 
-Group: identity. Kind: lesser fault. Rank: 3. State: open.
+Group: identity. Kind: lesser fault. Rank: 3. State: fixed.
 
 **Found by.** Two of our tests, while an environment that shared its files with theirs was being deleted.
 
@@ -8,8 +8,6 @@ Group: identity. Kind: lesser fault. Rank: 3. State: open.
 
 **Cause.** The machines compare the time of the file's last change of status with the one that the client saw, and a link changes that.
 
-**Attempts.** None yet. Without that time, a library that is replaced by one of the same size and date would pass.
+**Fix.** A library with the same size and date also passes if it has the same inode. A file that replaces it has another, since the client still maps the first. Where each host numbers the inodes differently, the call is refused as before.
 
-**Test.** `test_moved_on_a_pool.py::test_a_new_link_to_a_library_does_not_matter`, which is expected to fail.
-
-**To avoid it.** Make the call again.
+**Test.** `test_moved_on_a_pool.py::test_a_new_link_to_a_library_does_not_matter`.

@@ -1,6 +1,6 @@
 # A pool gives other last bits for a field of a packed record
 
-Group: identity. Kind: broken promise. Rank: 4. State: open.
+Group: identity. Kind: broken promise. Rank: 4. State: fixed.
 
 **Found by.** An independent check of pools. It breaks promise 148.
 
@@ -8,8 +8,6 @@ Group: identity. Kind: broken promise. Rank: 4. State: open.
 
 **Cause.** From the code, a machine rebuilds the strided array in aligned memory, where NumPy adds its cells in another order.
 
-**Attempts.** None yet. The rebuilt array could be given the same misalignment.
+**Fix.** A pool had its own code for rebuilding a strided array. It now uses that of checkpoints, in `_layouts.py`, which keeps a misalignment.
 
-**To avoid it.** Give the job a copy of the field.
-
-**Test.** `test_state_on_a_pool.py::test_a_field_of_a_packed_record_gives_the_same_bits`, which is expected to fail.
+**Test.** `test_state_on_a_pool.py::test_a_field_of_a_packed_record_gives_the_same_bits`.

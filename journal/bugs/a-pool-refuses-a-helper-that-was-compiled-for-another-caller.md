@@ -1,6 +1,6 @@
 # A pool refuses a helper that Numba has compiled for a caller outside the job
 
-Group: identity. Kind: broken promise. Rank: 4. State: open.
+Group: identity. Kind: broken promise. Rank: 4. State: fixed.
 
 **Found by.** An independent check of [the fix for stale compiled code](a-pool-compiles-a-function-with-other-values.md), which made it. It breaks promise 165.
 
@@ -8,8 +8,6 @@ Group: identity. Kind: broken promise. Rank: 4. State: open.
 
 **Cause.** The helper inherits its first caller's flags. The client tries only those sets of flags that it finds in the job, so it cannot make the same code again.
 
-**Attempts.** A caller with `forceinline=True` is now tried too, if it is in the job. Trying every set of flags would take 128 compilations. Without the comparison, a pool would again compute with other values than the client.
+**Fix.** Numba keeps the options with each version that it has compiled. The client now reads them there, and tries no others. That replaces up to ten compilations by two.
 
-**To avoid it.** Give the helper its own options, or define it again before the call.
-
-**Test.** `test_state_on_a_pool.py::test_a_helper_that_was_compiled_for_another_caller_is_sent`, which is expected to fail.
+**Test.** `test_state_on_a_pool.py::test_a_helper_that_was_compiled_for_another_caller_is_sent`.

@@ -13,6 +13,9 @@ We considered refusing each job whose code makes a set and walks over it. But co
 A preloaded library that copies the secret into the later interpreter [worked in a prototype](../orders-of-sets.md#a-second-look). It is a hook, and the project has ruled those out.
 On a pool, a set that is derived from a large set of numbers may likewise have another order, if the table of that set cannot be built again.
 
+**Why no other fix is possible.** Take one callback, `list(set(read(path)))`, and two files, of which one holds numbers and the other names. The first job is right everywhere, and the second is not. They have the same code and variables, so only watching the callback could tell them apart.
+Giving both the right answer takes the client's secret. Python has no call that sets it, and writing it into a running interpreter would invalidate every dict that exists.
+
 **To avoid it.** Use `sorted`, or start the script with `PYTHONHASHSEED=0`.
 
 **Test.** `test_one_answer.py::test_so_does_a_set_that_a_callback_makes_under_no_seed`, which is expected to fail.
