@@ -44,7 +44,7 @@ Any other job gets the small, public settings of modules that have no other stat
 | A callback swallowed a refusal | A job is refused before it runs, or not at all |
 | One default took the others with it | Each variable and each default has its own pickle, which a machine loads only if its value differs |
 
-If a differing value cannot be sent, or the client has more in a `functools.cache`, a machine takes nothing. It then refuses the job if a public variable differs that is no handle, start time or array of xarray. At first those arrays counted too, which refused a script that had only read a Dataset and filled a cache. [That leaves a few settings missed](bugs/a-pool-misses-a-private-setting.md).
+If a differing value cannot be sent, or the client has more in a `functools.cache`, a machine takes only what any other job gets. It refuses the job if a public variable differs that is no handle, start time or array of xarray. At first those arrays counted too, which refused a script that had only read a Dataset and filled a cache. [That leaves a few settings missed](bugs/a-pool-misses-a-private-setting.md).
 
 With a module that has 160 MB and about 50 kinds of objects of libraries, five such calls took 5.8 to 6.3 s each, against 4.5 to 5.8 s before, on three busy cores.
 

@@ -66,6 +66,19 @@ SENT = {
                 flags.is_loaded, table[:] = True, 2
             return table[0]
     """, "sea.density()\nshow(sea.density, 'is_loaded', 'table')", "2.0"),
+    "a setting that is left out, beside a cache": (
+        "BASE, scale = 1, functools.cache(lambda: 2)\ndef density(): return BASE * scale()",
+        "sea.density()\nsea.BASE = 3\nshow(sea.density, 'BASE')", "6"),
+    "a class that an earlier call has sent": (
+        "class Salt: base = 2\nwater = None\ndensity = lambda: water.base",
+        "show(lambda kind=sea.Salt: kind.base)\nsea.water = sea.Salt()\nshow(hidden)", "2 2"),
+    "an object that deletes its folder": ("""
+        import os, tempfile
+        class Scratch:
+            def __init__(self): self.path = tempfile.mkdtemp(dir=".")
+            def __del__(self): os.rmdir(self.path)
+        scratch, density = Scratch(), int
+    """, "import os\nshow(hidden)\nprint(os.path.isdir(sea.scratch.path))", "0 True"),
     "a setting behind an accessor": ("""
         import xarray
         _base, huge = 1, np.ones(5_000_000)

@@ -30,7 +30,7 @@ from ._held_files import HeldByXarray, recipe_of_map
 from ._imported_values import ReceivedValues, SentValues
 from ._loaded_code import LoadedCode
 from ._module_settings import ModuleSettings
-from ._module_state import ModuleState
+from ._module_state import Freeze, ModuleState
 from ._module_variables import analysts_modules
 from ._settings import Settings
 from ._shared_objects import Place, SharedObjects
@@ -212,9 +212,16 @@ def frozen(value: Any) -> bytes:
     return freezer.file.getvalue()
 
 
-def _frozen_with_references(value: Any, reference_to: Callable[[Any], Any]) -> bytes:
-    (freezer := type("Freezer", (Freezer,), {"persistent_id": staticmethod(reference_to)})()).dump(value)
-    return freezer.file.getvalue()
+def _freezer_of_variables() -> Freeze:
+    """A machine keeps its own generators, whose states go back to the client."""
+    generators = SharedObjects(only_generators=True)
+
+    def freeze(value: Any, reference_to: Callable[[Any], Any]) -> bytes:
+        freezer = type("Freezer", (Freezer,), {"persistent_id": staticmethod(reference_to)})(shared=generators)
+        freezer.dump(value)
+        return freezer.file.getvalue()
+
+    return freeze
 
 
 def _own_accessors() -> set[str]:
@@ -273,9 +280,9 @@ class Fingerprint:
         self.generators = freezer.shared.generators()
         self.generators.add_hidden(digest.values_met())
         self._settings, self._code = Settings(), LoadedCode()
-        self._of_modules: Any = freezer.code and (
-            ModuleState(_frozen_with_references, freezer.memo.copy(), self._left_out) if digest.may_look_up_members()
-            else ModuleSettings())
+        self._of_modules = ModuleSettings() if freezer.code else None
+        self._state = ModuleState(_freezer_of_variables(), freezer.memo.copy(), self._left_out) if (
+            freezer.code and digest.may_look_up_members()) else None
         self._in_queries = _named_in_queries(freezer.code, digest.words())
         refuse_stale_functions(met := digest.values_met() if "numba" in sys.modules else [])
         self._inherited = InheritedOptions(met)
@@ -310,7 +317,7 @@ class Fingerprint:
                            "files afresh. If you have edited one of those, reload it or open it again. If you have "
                            "set a variable inside a module, pass its value to your function instead. If you have "
                            "changed an array since you gave it to a step, give the step a copy")
-        if self._of_modules:
+        if self._of_modules and not (self._state and self._state.apply()):
             self._of_modules.apply()
         self._inherited.compile(lambda: self._values_met(steps))
         for function, variables in self._in_queries:

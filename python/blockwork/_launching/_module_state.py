@@ -39,6 +39,11 @@ class _TooLarge(Exception):
     pass
 
 
+def _cleans_up(kind: type) -> bool:
+    """The `__del__` of a copy might delete the client's files."""
+    return is_analysts(str(kind.__module__)) and hasattr(kind, "__del__")
+
+
 class _Packer:
     """Pickles each value by itself, so that a machine loads only those that it lacks. An object that the value shares
     with another variable, with the call or with a library becomes a reference."""
@@ -60,8 +65,8 @@ class _Packer:
         for module, name in self._in_libraries.get(id(part), ()):
             if name[:1] != "_" and not is_analysts(module):
                 return "library", module, name
-        if issubclass(kind, io.TextIOWrapper):  # Cloudpickle would read it.
-            raise TypeError("it has an open file")
+        if issubclass(kind, io.TextIOWrapper) or _cleans_up(kind):  # Cloudpickle would read the file.
+            raise TypeError("it has an open file or the like")
         if part is not whole and id(part) in self._ids:
             return "variable", id(part)
         if kind is np.ndarray and type(base := part.base) is np.ndarray and id(base) in self._ids and base.flags.forc:
@@ -92,7 +97,8 @@ class _Packer:
         try:
             self._pickled(value)
         except Exception as error:
-            return not (type(error) is _TooLarge or is_analysts(str(kind.__module__)) or "Namespace" in kind.__name__)
+            return _cleans_up(kind) or not (
+                type(error) is _TooLarge or is_analysts(str(kind.__module__)) or "Namespace" in kind.__name__)
         return False
 
     def pack(self, value: Any) -> _Value:
@@ -173,8 +179,8 @@ class ModuleState:
         return not (_is_start_time(own) or str(type(own).__module__).startswith("xarray.") or any(
             str(name)[:1] == "_" != str(name)[-1:] or name in self._left_out for name in place[1:]))
 
-    def apply(self) -> None:
-        """On a machine, once it has imported the job's modules."""
+    def apply(self) -> bool:
+        """On a machine, once it has imported the job's modules. Returns whether it now has the client's state."""
         modules = None
         while modules != (modules := analysts_modules().keys()):  # Loading a value may import more.
             changes, lacking, handles = self._changes(own := variables())
@@ -188,6 +194,7 @@ class ModuleState:
         elif settings := [place for place in [*changes, *lacking]
                           if place not in handles and self._may_be_setting(place, own.values.get(place))]:
             raise _refusal(settings[0], lacking, caches)
+        return not lacking and not caches
 
 
 def _refusal(setting: Place, lacking: dict[Place, str], caches: list[Place]) -> BadInput:
