@@ -3,6 +3,7 @@
 import ctypes
 import functools
 import json
+import os
 
 import dask
 import dask.array
@@ -197,11 +198,22 @@ def test_so_it_does_the_coordinates_of_its_output(tmp_path, name, coordinate, by
     assert fingerprint("first", 1) == fingerprint("again", 1) != fingerprint("other", 2)
 
 
+def dated(field, given):
+    days = np.arange(8) + 300 * (np.arange(8) > 3 + int(given.limit))
+    return field.drop_vars("time").assign_coords(date=("time", np.datetime64("2020", "ns") + days.astype("m8[D]")))
+
+
 READ_BY_THE_SCRIPT = {
     "a map of groups": lambda u, given: bw.reduce(u, "mean", by=given.basin),
     "groups in a coordinate": lambda u, given: bw.reduce(u.assign_coords(zone=given.zone), "mean", by="zone"),
     "the label of a lone number": lambda u, given: bw.reduce(u.assign_coords(at=given.limit), "sum", output="out.nc"),
     "a bound": lambda u, given: bw.label(u, above=given.limit),
+    "bins": lambda u, given: bw.histogram(u, given.rising),
+    "bins along a dimension": lambda u, given: bw.histogram(u, given.rising, dim="x"),
+    "fractions": lambda u, given: bw.quantile(u, given.rising),
+    "those of a reduction": lambda u, given: bw.reduce(u, "quantile", "x", q=given.rising),
+    "the gaps of links": lambda u, given: bw.link(dated(u.astype(int), given)),
+    "those of tracks": lambda u, given: bw.label(dated(u, given), above=0.5, track="time"),
     "a start": lambda u, given: bw.advect(u, u, [1], [1], step=0.25, start=given.limit, sphere=False),
 }
 
@@ -210,8 +222,30 @@ READ_BY_THE_SCRIPT = {
 def test_the_cells_that_the_script_reads_of_an_argument_count(sea, row):
     def identity(number):
         basin = np.indices((32, 32))[number] // 16
-        xr.Dataset(dict(basin=(("y", "x"), basin), zone=("x", np.arange(32) > number), limit=number)).to_netcdf("by.nc")
+        xr.Dataset(dict(basin=(("y", "x"), basin), zone=("x", np.arange(32) > number), limit=number,
+                        rising=("edge", [0, 0.5 + number / 4, 1]))).to_netcdf("by.nc")
         with xr.open_dataset("by.nc") as given:
             return launch_of(READ_BY_THE_SCRIPT[row], sea.u.assign_coords(time=np.arange(8.)), given)[1]
 
     assert identity(0) == identity(0) != identity(1)
+
+
+@pytest.mark.parametrize("engine", ["netcdf4", "h5netcdf"])
+def test_the_group_of_a_variable_counts(sea, engine):
+    xr.DataTree.from_dict({"a": sea[["u"]], "b": 2 * sea[["u"]]}).to_netcdf("runs.nc")
+    a, again, b = (launch_of(bw.reduce, xr.open_dataset("runs.nc", group=name, engine=engine).u, "mean")[1]
+                   for name in "aab")
+    assert a == again != b
+
+
+@pytest.mark.parametrize("joined", [lambda a, b: a - b, lambda a, b: xr.concat([a, b], "x")])
+def test_it_counts_which_of_two_files_with_one_name_size_and_time_is_which(sea, joined):
+    def identity(*folders):
+        for number, folder in enumerate(sorted(folders)):
+            os.makedirs(folder, exist_ok=True)
+            xr.DataArray(np.full(4, number), dims="x").to_netcdf(f"{folder}/u.nc")
+            os.utime(f"{folder}/u.nc", (1e9, 1e9))
+        field = joined(*(xr.open_dataarray(f"{folder}/u.nc", chunks={}) for folder in folders))
+        return launch_of(bw.top, field, 1)[1]
+
+    assert identity("here/a", "here/b") == identity("copy/a", "copy/b") != identity("turned/b", "turned/a")

@@ -93,8 +93,8 @@ def link(labels: "xarray.DataArray", along: Hashable = "time", gap: int = 0,
     call.job.record_settings(along=along, gap=gap)
     with call.job.slide(windows_at_once=sliding[1] if sliding else 1,
                         machines_per_window=1 if sliding else _engine.machines_and_memory(run_options)[0]):
-        gather = _engine.declare_links(call.job._plan, call.inputs["labels"], gap,
-                                       gaps_along([*fields.values(), labels], along, fields.shape[0]), kinds)
+        gaps = gaps_along([*fields.values(), labels], along, fields.shape[0])
+        gather = _engine.declare_links(call.job._plan, call.inputs["labels"], gap, gaps, kinds)
     links = Answer(call.job.grid, lambda result: _engine.gathered_links(result, gather))
-    columns = call.run(*(hashlib.sha256(array.data).hexdigest() for array in kinds or ())).get(links)
+    columns = call.run(repr(gaps), *(hashlib.sha256(array.data).hexdigest() for array in kinds or ())).get(links)
     return pandas.DataFrame(dict(zip(["id", "next", "overlap", "gap"], columns)), copy=False)

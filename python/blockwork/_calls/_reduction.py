@@ -49,8 +49,8 @@ class Reduction:
             None if weights is None else inputs.field(weights, folding.narrowed_to(weights.dims)), request.fractions)
         codes = groups and not groups.are_read_by_blocks and digest_of(
             [list(groups.sizes), groups.codes.transpose(*groups.sizes).values])
-        self.identity = repr((request.reduced, self.sizes, folding.axes, codes,
-                              groups and [one.variable is variable for one in groups.classes]))
+        self.identity = repr((request.reduced, self.sizes, folding.axes, codes, request.fractions,
+                              groups and [(own is variable, *lists) for own, *lists in groups.classes]))
 
     def _engine_groups(self, variable: Any, inputs: FoldedInputs) -> Any:
         if (groups := self.groups) is None:

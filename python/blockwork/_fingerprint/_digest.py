@@ -591,6 +591,8 @@ class Digest:
         if kinds & {"xarray.BackendArray", "zarr.Array", "netCDF4.Variable", "h5py.Dataset"}:
             self.arrays.append(value)
             names = [getattr(value, name, None) for name in ("variable_name", "name")]
+            names.append(value.group().path if "netCDF4.Variable" in kinds else getattr(
+                getattr(value, "datastore", None), "_group", None))
             is_in_memory = "zarr.MemoryStore" in _kinds(type(getattr(value, "store", None)))
             origin = np.asarray(value[...]) if is_in_memory else _identity.origin_of(value)
             return [names, value.shape, str(value.dtype), origin, name_if_remote(value)]

@@ -243,6 +243,44 @@ def is_loose() -> bool:
     return _earlier_outputs.get() is not None
 
 
+class Twins:
+    """Tells apart the files that have one name, size and time, as the members of an unpacked ensemble may.
+
+    A machine may have its copies in a folder of its own, so each counts by its rank among the paths of its twins.
+    """
+
+    def __init__(self) -> None:
+        self._paths: dict[tuple, set[str]] = {}
+        self._ranks: dict[str, int] = {}
+
+    def rank_of(self, path: str, *stamp: int) -> int:
+        if "://" in path or path in downloads:  # whose folders have random names
+            return 0
+        self._paths.setdefault((_name_of(path), *stamp), set()).add(path := absolute(path))
+        return self._ranks.get(path, 0)
+
+    def find(self) -> bool:
+        """Ranks those that a first digest has met, and returns whether the digest must be taken again."""
+        if self._ranks:
+            return False
+        for paths in (paths for paths in self._paths.values() if len(paths) > 1):
+            ranks: dict[str, int] = {}
+            self._ranks |= {path: ranks.setdefault(os.path.realpath(path), len(ranks)) for path in sorted(paths)}
+        return any(self._ranks.values())
+
+
+_twins: contextvars.ContextVar[Twins | None] = contextvars.ContextVar("twins", default=None)
+
+
+@contextlib.contextmanager
+def ranking(twins: Twins) -> Iterator[None]:
+    token = _twins.set(twins)
+    try:
+        yield
+    finally:
+        _twins.reset(token)
+
+
 def _name_of(path: str) -> str:
     return path.partition("?")[0] if "://" in path else os.path.basename(path.rstrip("/"))
 
@@ -250,12 +288,13 @@ def _name_of(path: str) -> str:
 def origin(files: Iterable[tuple[str, int, int]], array: str = "") -> list[tuple[str, int, int]]:
     """Which files an array comes from, given each one's path, size and time. A machine may have its copies in a
     folder of its own. In a Zarr store, the size and time are those of the document of `array`."""
-    untimed, outputs = _untimed.get(), _earlier_outputs.get()
+    untimed, outputs, twins = _untimed.get(), _earlier_outputs.get(), _twins.get()
 
     def name(path: str, *stamp: int) -> tuple[str, int, int]:
         if outputs and (number := _engine.numbers_of_earlier_outputs([path])[0]) in outputs:
             return _name_of(path), -1, number
-        return untimed.name(array, path, *stamp) if untimed and "://" not in path else (_name_of(path), *stamp)
+        named = untimed.name(array, path, *stamp) if untimed and "://" not in path else (_name_of(path), *stamp)
+        return (f"{named[0]}/{rank}", *named[1:]) if twins and (rank := twins.rank_of(path, *stamp)) else named
 
     return [name(*file) for file in files]
 

@@ -559,14 +559,17 @@ class Job(StatisticsSteps, OutputSteps, AlgorithmSteps, SlidingSteps):
         return self._is_self_contained or (not any(map(callable, self._variables.callbacks)) and _closed.are_covered(
             [*inputs, *self._loaded], self.grid._input.files, digest))
 
-    def _digest(self, inputs: list[Any], named: Iterable[Any],
-                is_untimed: bool) -> tuple[Digest, str, _identity.UntimedFiles | None]:
-        with _identity.times_left_to(untimed := _identity.UntimedFiles() if is_untimed else None):
+    def _digest(self, inputs: list[Any], named: Iterable[Any], is_untimed: bool,
+                twins: _identity.Twins | None = None) -> tuple[Digest, str, _identity.UntimedFiles | None]:
+        untimed, twins = _identity.UntimedFiles() if is_untimed else None, twins or _identity.Twins()
+        with _identity.times_left_to(untimed), _identity.ranking(twins):
             self.grid._input.prepare(inputs, [*named, *self._loaded], digest := Digest(self._left_out))
             values = digest.of([as_input(one) for one in [*self._inputs, *self._sources, *self._loaded]
                                 if not isinstance(one, (str, os.PathLike))],
                                self._variables.callbacks, self._calls, self.grid._dimensions.declared)
-        return self._digest(inputs, named, False) if untimed and not untimed.are_told_apart() else (
+        if twins.find():
+            return self._digest(inputs, named, is_untimed, twins)
+        return self._digest(inputs, named, False, twins) if untimed and not untimed.are_told_apart() else (
             digest, values, untimed)
 
     def _loose_digest(self, inputs: list[Any], named: Iterable[Any], digest: Digest, paths: list[str]) -> Any:

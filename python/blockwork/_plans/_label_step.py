@@ -109,7 +109,7 @@ class LabelStep:
                                                 if axis not in (across.y, across.x, track_axis)):
             raise BadInput("regions that also extend along a third dimension cross the north fold only with "
                            f"connectivity=1: give that; or {AS_EDGE}")
-        job._identity.append(repr((self._names, settings[:2])))  # the measures' order; a bound may be lazy
+        job._identity.append(repr((self._names, settings[:2], breaks)))  # `_names` has the measures' order
         self._step = _engine.LabelStep(job._plan, source, lambda: bounds_for(type_found() if dtype is None else dtype),
                                        list(measured.values()), *settings[2:], breaks, across and across.in_engine,
                                        job.grid.axis_numbers([across.y, across.x]) if across else [-2, -1])

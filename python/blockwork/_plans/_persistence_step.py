@@ -20,6 +20,7 @@ def declare(job: Any, source: Any, of: str, min_persistence: float, adjacency: A
                        f"both sides: {AS_EDGE}")
     import pandas
 
+    job._identity.append(repr(breaks := adjacency.breaks(job.grid)))
     columns_of = _engine.Persistence(job._plan, source, of == "maxima", float(min_persistence),
-                                     adjacency.breaks(job.grid)).gather(job._plan)
+                                     breaks).gather(job._plan)
     return Answer(job.grid, lambda result: pandas.DataFrame(columns_of(result), copy=False))

@@ -79,6 +79,7 @@ class StatisticsSteps:
         """
         fractions = _real_numbers(q, "q")
         interpolates = fractions.dtype.kind == "f"  # as in NumPy, for which the integers 0 and 1 are the extremes
+        self._identity.append(repr(fractions.tolist()))  # They may have been lazy.
         found = _engine.quantile(self._plan, self._in_any_order(cells), fractions.astype(float).ravel().tolist(),
                                  interpolates)
         return NativeMerged(self.grid, found, lambda values: values.reshape(fractions.shape)[()])
@@ -110,6 +111,7 @@ class StatisticsSteps:
             except (TypeError, ValueError) as error:
                 raise BadInput(f"cannot make {bins} bins in the range {range}: {error}") from None
         given = bins.astype(float).tolist() if bins.ndim else int(bins)
+        self._identity.append(repr(given))  # They may have been lazy.
         return NativeMerged(self.grid, _engine.histogram(self._plan, self._in_any_order(cells), given), tuple)
 
     def top(self, cells: Any, k: int) -> Merged:
