@@ -249,3 +249,10 @@ def test_it_counts_which_of_two_files_with_one_name_size_and_time_is_which(sea, 
         return launch_of(bw.top, field, 1)[1]
 
     assert identity("here/a", "here/b") == identity("copy/a", "copy/b") != identity("turned/b", "turned/a")
+
+
+@pytest.mark.known_issue("a-call-on-a-result-in-a-bucket-is-not-closed")
+def test_a_call_on_a_result_in_a_bucket_is_closed(s3, request):
+    normal = bw.reduce(xr.DataArray(np.ones((2, 4)), name="u"), "mean", "dim_0", output="s3://bucket/normal.zarr")
+    request.getfixturevalue("sea")
+    assert is_closed(bw.reduce, normal, "max")
