@@ -15,7 +15,7 @@ from .._writing import _encoding, _outputs
 from . import _appending
 from ._computation import Computation
 from ._compute_blocks import named_chunks
-from ._matching import Fields
+from ._matching import Fields, refuse_unmasked_land
 from ._standing_in import stand_in
 
 _CHUNK_KEYS = "chunks", "chunksizes"
@@ -77,6 +77,8 @@ def compute(lazy: Any, output: str | os.PathLike | None = None, chunks: Mapping[
 
 def _compute_dataset(dataset: Any, output: Any, chunks: Any, append_dim: Hashable | None,
                      encoding: Mapping[Hashable, Any], options: Mapping[str, Any]) -> Any:
+    for name, variable in dataset.data_vars.variables.items():
+        refuse_unmasked_land(variable, f"the variable {name}" if len(dataset) > 1 else "the field")
     named = named_chunks(chunks, dict(dataset.sizes))
     encoding = _checked_encoding(encoding, dataset, named)
     fixed_types = sorted(str(name) for name, given in encoding.items() if given.get("dtype") is not None)

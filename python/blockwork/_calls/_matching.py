@@ -32,6 +32,13 @@ def _without_mask(array: Any) -> Any:
     return _fields.unmasked(array[...]) if is_masked else array
 
 
+def refuse_unmasked_land(field: Any, name: str) -> None:
+    if has_unmasked_land(field):
+        raise BadInput(f"xarray has not masked the land of {name}, as it does not match the fill value, so land would "
+                       "count as a value: mask it with .where(), or open it with bw.open. If it has no land, call "
+                       ".drop_encoding()")
+
+
 def _checked(field: Any, name: str) -> Any:
     if hasattr(field, "data_vars"):
         raise BadInput(f"{name} is a Dataset: pick one of its variables, which are {list(field.data_vars)}")
@@ -42,10 +49,7 @@ def _checked(field: Any, name: str) -> Any:
 
         field = xarray.DataArray(_without_mask(field))
     _sources.working_type(field.dtype, name)
-    if has_unmasked_land(field):
-        raise BadInput(f"xarray has not masked the land of {name}, as it does not match the fill value, so land would "
-                       "count as a value: mask it with .where(), or open it with bw.open. If it has no land, call "
-                       ".drop_encoding()")
+    refuse_unmasked_land(field, name)
     if len(set(field.dims)) < len(field.dims):
         raise BadInput(f"{name} has a dimension twice: {field.dims}")
     return field

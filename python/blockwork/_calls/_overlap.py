@@ -15,7 +15,7 @@ from .._launching import _options
 from .._plans import _fields, _sources
 from .._reading import _input
 from .._writing import _outputs
-from .._writing._stored_numbers import refuse_default_fill
+from .._writing._stored_numbers import is_scaled, marks_of, not_decoded, refuse_default_fill, storage_of
 from . import _depth_check, _pieces
 from .._fingerprint._arguments import library_call
 from .._plans._block import Block
@@ -128,6 +128,9 @@ def map_overlap(func: Callable[..., np.ndarray], *fields: "xarray.DataArray", de
     inputs = Fields({f"field {number}": field for number, field in enumerate(fields, 1)})
     _warn_of_outer_product(inputs)
     inputs.check_output(output)
+    first = inputs["field 1"]
+    if is_scaled(storage := storage_of(first.attrs, first.dtype)) or marks_of(storage, first.dtype).size:
+        raise not_decoded("field 1", storage, "the result of a function")
     depth = depth if isinstance(depth, Mapping) else dict.fromkeys(inputs.dims, depth)
     inputs.check_names(depth=depth, periodic=periodic, blocks=blocks)
     _input.counts_by_name(depth, "depth", inputs.dims, 0)

@@ -16,6 +16,7 @@ from .._plans._block import Answer
 from .._reading import _input
 from .._reading._graphs import given_name
 from .._writing._attribute_rules import without_epoch, without_storage
+from .._writing._stored_numbers import is_scaled, not_decoded, storage_of
 from ._dataset_call import DatasetCall, as_dask, check_fits_in_script, identity_of
 from ._folding import FoldedInputs, Folding
 from ._groups import Groups, names_of_groups, names_of_labels
@@ -27,6 +28,9 @@ from ._reduced_output import ReducedOutput
 from ._reduction import Reduction, assembled
 from ._request import Request
 from ._sizing import RANKING_NS
+
+# Of stored numbers, these give a number that is packed alike.
+_KEEP_PACKING = {"max", "mean", "median", "min", "quantile"}
 
 
 class ReduceCall:
@@ -115,6 +119,7 @@ class ReduceCall:
         self._fields.check_names(periodic=_input.periodic_names(periodic), blocks=blocks)
         if output is not None:
             self._fields.check_output(output)
+            self._refuse_lost_packing()
         run_options = _options.run_options(options)
         is_gathered = output is None or not all(reduction.sizes for reduction in self._reductions.values())
         if is_gathered:
@@ -133,8 +138,17 @@ class ReduceCall:
         call.job._identity += [repr((name, one.identity)) for name, one in self._reductions.items()]
         return self._gather(call, output) if is_gathered else self._write_by_blocks(call, output)
 
+    def _refuse_lost_packing(self) -> None:
+        statistics = set(self._request.statistics)
+        for name, one in self._variables.items() if statistics != {"count"} else ():
+            if statistics - _KEEP_PACKING and is_scaled(storage := storage_of(one.attrs, one.dtype)):
+                raise not_decoded(name, storage, f"a {min(statistics - _KEEP_PACKING)}")
+
     def _attrs_of(self, name: str) -> dict[str, Any]:
-        attrs = without_storage(self._variables[name].attrs)
+        attrs = without_storage((variable := self._variables[name]).attrs)
+        if set(self._request.statistics) <= _KEEP_PACKING:
+            attrs |= storage_of({key: one for key, one in variable.attrs.items() if key != "actual_range"},
+                                variable.dtype)
         return without_epoch(attrs) if set(self._request.statistics) & {"sum", "std", "var", "count"} else attrs
 
     def _whole(self, results: Mapping[Any, Any]) -> Any:

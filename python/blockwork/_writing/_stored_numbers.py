@@ -6,8 +6,8 @@ from typing import Any
 import numpy as np
 
 from .._errors import BadInput
-from .._reading._packing import IN_STORED_UNITS
-from ._attribute_rules import MARKS, SCALING, Attributes
+from .._reading._packing import IN_STORED_UNITS, PACKING
+from ._attribute_rules import MARKS, SCALING, Attributes, is_same
 from ._encoding import is_netcdf
 from ._plain_values import exact_cast
 
@@ -57,6 +57,18 @@ def storage_of(attrs: Attributes, dtype: np.dtype) -> dict[str, Any]:
     return storage | {key: attrs[key] for key in (*IN_STORED_UNITS, "actual_range") if key in attrs and (
         key == "actual_range" or ((np.ravel(attrs[key]).dtype.kind == "f") == (dtype.kind == "f")
                                   and in_type(attrs[key], dtype).size == np.size(attrs[key])))}
+
+
+def is_scaled(storage: Attributes) -> bool:
+    """Whether the stored numbers are others than their values."""
+    return not (is_same(storage.get("scale_factor", 1), 1) and is_same(storage.get("add_offset", 0), 0)) or (
+        str(storage.get("_Unsigned")).lower() == "true")
+
+
+def not_decoded(name: str, storage: Attributes, result: str) -> BadInput:
+    return BadInput(f"{name} holds stored numbers, and its {' and '.join(key for key in PACKING if key in storage)} "
+                    f"need not hold for {result}: open it without mask_and_scale=False, or decode it with "
+                    "xarray.decode_cf. If you mean the stored numbers, call .drop_attrs(deep=False).drop_encoding()")
 
 
 def as_read(numbers: np.ndarray, attrs: Attributes) -> np.ndarray:
