@@ -15,8 +15,9 @@ from test_one_answer import pool  # noqa: F401
 HEAD = """
 import functools, numpy as np, blockwork as bw, sea
 hidden = lambda: getattr(sea, "DENSITY".lower())()
-def show(load):
+def show(load, *left_out):
     job = bw.Job(blocks=1)
+    job.leave_out_of_fingerprint(*left_out)
     job.self_contained()
     job.load(load, rereadable=True)
     states = job.gather(lambda state: [state])
@@ -57,6 +58,44 @@ SENT = {
                 flags.is_loaded, table[:] = True, 2
             return table[0]
     """, "sea.density()\nshow(hidden)", "2.0"),
+    "a flag and a table that are left out": ("""
+        import flags
+        table = np.zeros(40_000)
+        def density():
+            if not flags.is_loaded:
+                flags.is_loaded, table[:] = True, 2
+            return table[0]
+    """, "sea.density()\nshow(sea.density, 'is_loaded', 'table')", "2.0"),
+    "a setting that is left out, beside a cache": (
+        "BASE, scale = 1, functools.cache(lambda: 2)\ndef density(): return BASE * scale()",
+        "sea.density()\nsea.BASE = 3\nshow(sea.density, 'BASE')", "6"),
+    "a class that an earlier call has sent": (
+        "class Salt: base = 2\nwater = None\ndensity = lambda: water.base",
+        "show(lambda kind=sea.Salt: kind.base)\nsea.water = sea.Salt()\nshow(hidden)", "2 2"),
+    "an object that deletes its folder": ("""
+        import os, tempfile
+        class Scratch:
+            def __init__(self): self.path = tempfile.mkdtemp(dir=".")
+            def __del__(self): os.rmdir(self.path)
+        scratch, density = Scratch(), int
+    """, "import os\nshow(hidden)\nprint(os.path.isdir(sea.scratch.path))", "0 True"),
+    "a setting behind an accessor": ("""
+        import xarray
+        _base, huge = 1, np.ones(5_000_000)
+        xarray.register_dataarray_accessor("salt")(lambda array: _base)
+        def density(): return xarray.DataArray(0).salt
+    """, "sea._base = 2\nshow(sea.density)", "2"),
+    "a module whose name is in a variable": ("_base = 1\ndensity = lambda: _base", """
+        import importlib
+        name, sea._base = "sea", 2
+        show(lambda: importlib.import_module(name).density())
+    """, "2"),
+    "a module that has only been tried": ("""
+        import os, time, xarray
+        os.path.exists("grid.nc") or xarray.DataArray([3]).to_netcdf("grid.nc")
+        STARTED, grid, scale = time.time(), xarray.open_dataarray("grid.nc"), functools.cache(lambda: 2)
+        def density(): return grid.values[0] * scale()
+    """, "sea.density()\nshow(hidden)", "6"),
     "an object from before a reload": ("class Old: pass\nold = Old()", """
         import importlib, pathlib
         pathlib.Path("sea.py").write_text("def density(): return 4")
@@ -89,10 +128,7 @@ SENT = {
         water = Water()
         density = lambda: water.kind.value + water.base
     """, "sea.water.kind, sea.Water.base = sea.Kind.SALT, 1000\nshow(hidden)", "1025"),
-    "a setting beside a log": ("BASE, log = 1, None\ndensity = lambda: BASE",
-                               "sea.BASE, sea.log = 2, open('log', 'w')\nshow(hidden)", "2"),
     "a handle": (HANDLE, "sea.density()\nshow(hidden)", "1000"),
-    "a handle beside a setting": (HANDLE, "sea.density()\nsea.BASE = 1025\nshow(hidden)", "1025"),
     "a handle in a callback that catches errors": (HANDLE, """
         def load():
             try: return hidden()
@@ -100,13 +136,6 @@ SENT = {
         load()
         show(load)
     """, "1000"),
-    "a handle in a default, which a flag guards": ("""
-        import flags, threading
-        def density(handles=[]):
-            if not flags.is_loaded:
-                flags.is_loaded, handles[:] = True, [threading.Lock()]
-            return len(handles)
-    """, "sea.density()\nshow(hidden)", "1"),
     "a lock beside a filled default": ("""
         import threading
         def density(memo={}, lock=threading.Lock()):
@@ -155,6 +184,16 @@ SENT = {
         kernel(2.)
         show(lambda: kernel(2.))
     """, "4.0"),
+    "compiled helpers that were first called otherwise": ("""
+        import numba
+        is_land = numba.njit(lambda depth: np.isnan(depth))
+        kernel = numba.njit(fastmath=True)(lambda depth: is_land(depth))
+    """, """
+        import numba
+        third = numba.njit(lambda depth: depth / 3)
+        sea.is_land(1.), numba.njit(fastmath=True)(lambda depth: third(depth))(1.)
+        show(lambda: f"{sea.kernel(np.nan)} {third(5.)}")
+    """, "True 1.6666666666666665"),
     "a set that Dask passes, and that is only counted": ("", """
         import dask.array
         lazy = dask.array.ones(1).map_blocks(lambda one, among: one * len({"a", "z"} & among), set("abc"), dtype="f8")
@@ -205,13 +244,27 @@ SENT = {
         show(lambda: len(table.query("a > @limit").query(below)))
     """, "2"),
 }
-MISSED = {"a list under other names", "a list that is a default", "a large table", "a private setting",
-          "a setting beside what is no data", "a flag whose table is in another module", "a choice of function",
-          "an object and its class", "a setting beside a log", "a handle in a default, which a flag guards"}
-IS_MISSED = pytest.mark.known_issue("a-pool-misses-a-setting-beside-a-large-table")
 
 # The module, the script, what that prints on a pool, and a part of the refusal that follows.
 REFUSED = {
+    "a setting beside a log": ("BASE, log = 1, None\ndensity = lambda: BASE",
+                               "sea.BASE, sea.log = 2, open('log', 'w')\nshow(hidden)", "", "`sea.log`"),
+    "a handle beside a setting": (HANDLE, "sea.density()\nsea.BASE = 1025\nshow(hidden)", "", "`sea.handle`"),
+    "a handle in a default, which a flag guards": ("""
+        import flags, threading
+        def density(handles=[]):
+            if not flags.is_loaded:
+                flags.is_loaded, handles[:] = True, [threading.Lock()]
+            return len(handles)
+    """, "sea.density()\nshow(hidden)", "", "`sea.density.handles`"),
+    "a set-up that converts a table": ("""
+        depths = np.array([100., 200.])
+        @functools.cache
+        def set_up(): depths[:] /= 100
+        def density(): return set_up() or depths.sum()
+    """, "sea.density()\nshow(hidden)", "", "sea.set_up.cache_clear()"),
+    "a table that is too large": ("mask = None\ndensity = lambda: mask is None",
+                                  "sea.mask = np.ones(5_000_000)\nshow(hidden)", "", "too large"),
     "a set among the settings, from which another is made": (
         "", "given = dict(k={'z'}, a=set('abcdefghijklmnop'), b=1)\nshow(lambda: list(given['a'] | given['k']))", "",
         "`given[]`"),
@@ -262,12 +315,6 @@ CACHED = {
         gain = 100
         show(lambda: times(2) + times(7))
     """, "702"),
-    "a set-up that converts a table": ("""
-        depths = np.array([100., 200.])
-        @functools.cache
-        def set_up(): depths[:] /= 100
-        def density(): return set_up() or depths.sum()
-    """, "sea.density()\nshow(hidden)", "3.0"),
 }
 
 
@@ -279,7 +326,7 @@ def run(folder, module, script, *options):
                           timeout=TIMEOUT_SECONDS, env=os.environ | {"PYTHONHASHSEED": "random"})
 
 
-@pytest.mark.parametrize("row", [pytest.param(row, marks=IS_MISSED if row in MISSED else ()) for row in SENT])
+@pytest.mark.parametrize("row", SENT)
 def test_a_pool_has_the_clients_state(tmp_path, pool, row):  # noqa: F811
     module, script, right = SENT[row]
     done = run(tmp_path, module, script, "--pool", pool)
@@ -291,6 +338,17 @@ def test_or_else_it_refuses_the_job(tmp_path, pool, row):  # noqa: F811
     module, script, right, refusal = REFUSED[row]
     done = run(tmp_path, module, script, "--pool", pool)
     assert (done.returncode, done.stdout.split()) == (2, right.split()) and refusal in done.stderr, done.stderr
+
+
+@pytest.mark.known_issue("a-pool-misses-a-private-setting")
+@pytest.mark.parametrize("module, script", [
+    (HANDLE.replace("BASE", "_base"), "sea.density()\nsea._base = 2\nshow(hidden)"),
+    ("import codecs\n_base = 1\ncodecs.register_error('sea', lambda error: (str(_base), 1))\n"
+     "def density(): return bytes([255]).decode(errors='sea')", "sea._base = 2\nshow(sea.density)")],
+    ids=["beside a handle", "behind a library's registry"])
+def test_a_pool_has_a_private_setting(tmp_path, pool, module, script):  # noqa: F811
+    done = run(tmp_path, module, script, "--pool", pool)
+    assert (done.returncode, done.stdout) in [(0, "2\n"), (2, "")]
 
 
 def test_a_job_runs_although_an_unused_value_differs_on_some_machines(jobs, monkeypatch):
@@ -358,23 +416,47 @@ def test_a_pool_has_a_cached_result_that_the_script_has_changed(tmp_path, pool, 
     assert (done.returncode, done.stdout.split()) in [(0, right.split()), (2, [])]
 
 
-@pytest.mark.known_issue("a-set-in-a-wrapped-task-has-another-order-on-a-pool")
-@pytest.mark.parametrize("lazy", [
+WRAPPED = [
+    "(ones * 1).map_blocks(walk, names, dtype='f8')",
     "ones.map_blocks(lambda one, among, block_info=None: walk(one, among), names, dtype='f8')",
-    "dask.optimize((ones * 1).map_blocks(walk, names, dtype='f8'))[0]"])
-def test_a_set_in_a_wrapped_task_has_the_clients_order(tmp_path, pool, lazy):  # noqa: F811
+    "ones.map_blocks(lambda one, **given: walk(one, given['a']), a=dask.delayed(names), dtype='f8')",
+    "ones.map_blocks(Walker(), names, dtype='f8')",
+    "dask.array.apply_along_axis(walk, 0, ones, names, dtype='f8', shape=(1,))",
+    "dask.array.reduction(ones, np.sum, functools.partial(walk, among=names), dtype='f8', keepdims=True)",
+    "xarray.apply_ufunc(walk, labelled, kwargs=dict(among=names), dask='parallelized', vectorize=True).data",
+    "labelled.map_blocks(Walker().__call__, kwargs=dict(among=names), template=labelled).data"]
+
+
+def test_a_set_in_a_wrapped_task_has_the_clients_order(tmp_path, pool):  # noqa: F811
     done = run(tmp_path, "", f"""
-        import dask.array, zlib
-        def walk(one, among): return one * zlib.crc32("".join(among).encode())
-        names, ones = set("abcdefghijklmnop"), dask.array.ones(1)
-        lazy = {lazy}
-        right = lazy.compute(scheduler="sync")[0]
-        show(lambda: lazy.compute(scheduler="sync")[0] == right)
+        import dask.array, xarray, zlib
+        def walk(one, among, axis=0, keepdims=True): return one * zlib.crc32("".join(among).encode())
+        class Walker:
+            def __call__(self, one, among): return walk(one, among)
+        labelled, arrays = xarray.DataArray(ones := dask.array.ones(1)), []
+        for form in {WRAPPED}:
+            for fused in (lambda one: [one]), dask.optimize:
+                names = set("abcdefghijklmnop")
+                arrays += fused(eval(form))
+        cells = lambda: np.array([lazy.compute(scheduler="sync")[0] for lazy in arrays])
+        right = cells()
+        show(lambda: np.flatnonzero(cells() != right))
     """, "--pool", pool)
-    assert (done.returncode, done.stdout) in [(0, "True\n"), (2, "")]
+    assert (done.returncode, done.stdout) == (0, "[]\n"), done.stderr
 
 
-@pytest.mark.known_issue("a-pool-refuses-a-helper-that-was-compiled-for-another-caller")
+def test_a_set_that_dask_copies_has_the_clients_order_or_is_refused(tmp_path, pool):  # noqa: F811
+    done = run(tmp_path, "", """
+        import xarray, zlib
+        def walk(one, among): return one * zlib.crc32("".join(among).encode())
+        ones = xarray.DataArray([1.]).chunk()
+        lazy = ones.map_blocks(walk, args=[set(map(str, range(300)))], template=ones)
+        right = float(lazy[0].compute(scheduler="sync"))
+        show(lambda: float(lazy[0].compute(scheduler="sync")) == right)
+    """, "--pool", pool)
+    assert done.stdout == "True\n" or "the order of the set `among`" in done.stderr, done.stderr
+
+
 def test_a_helper_that_was_compiled_for_another_caller_is_sent(tmp_path, pool):  # noqa: F811
     done = run(tmp_path, "", """
         import numba
@@ -386,7 +468,6 @@ def test_a_helper_that_was_compiled_for_another_caller_is_sent(tmp_path, pool): 
     assert done.stdout == "1.0\n", done.stderr
 
 
-@pytest.mark.known_issue("a-pool-aligns-a-field-of-a-packed-record")
 def test_a_field_of_a_packed_record_gives_the_same_bits(tmp_path, pool):  # noqa: F811
     script = """
         speed = np.zeros(100_000, "i1, f4")["f1"]

@@ -8,7 +8,7 @@ import io
 import pickle
 import re
 import sys
-from collections.abc import Collection, Iterable
+from collections.abc import Callable, Collection, Iterable
 from typing import Any, cast
 
 import cloudpickle
@@ -18,16 +18,20 @@ from .. import _engine
 from .._errors import BadInput
 from .._fingerprint._code import imports_of, is_analysts, is_analysts_code, names_in_code
 from .._fingerprint._digest import Digest, _kinds
-from .._fingerprint._orders import InOrder, Orders, in_order, is_layer
+from .._fingerprint._orders import InOrder, Orders, in_order
+from .._fingerprint._task_arguments import is_layer
 from .._plans._block import Answer, Merged
 from .._plans._grid import Grid
 from .._reading._datasets import Dataset, Variable
 from .._reading._xarray import _NETCDF
-from ._compiled import refuse_stale_functions
+from .._workers._layouts import array_from, cells_in, layout_of
+from ._compiled import InheritedOptions, refuse_stale_functions
 from ._held_files import HeldByXarray, recipe_of_map
 from ._imported_values import ReceivedValues, SentValues
 from ._loaded_code import LoadedCode
 from ._module_settings import ModuleSettings
+from ._module_state import Freeze, ModuleState
+from ._module_variables import analysts_modules
 from ._settings import Settings
 from ._shared_objects import Place, SharedObjects
 
@@ -53,26 +57,6 @@ def _restore_table(table: Any, sent: tuple[Any, dict[str, Any]]) -> None:
     if state is not None:
         table.__setstate__(state)
     vars(table).update(added)
-
-
-def _closed_up_strides(view: np.ndarray) -> list[int]:
-    """NumPy adds in the order of memory, and joins axes that have no gap between them. These strides keep that order,
-    and make each gap one cell wide."""
-    strides, extent, own_extent = [0] * view.ndim, view.itemsize, view.itemsize
-    for axis in sorted(range(view.ndim), key=lambda axis: (abs(view.strides[axis]), -axis)):
-        if (own := view.strides[axis]) and view.shape[axis] > 1:
-            step = extent + (0 if abs(own) == own_extent else view.itemsize)
-            strides[axis] = step if own > 0 else -step
-            extent, own_extent = step * view.shape[axis], abs(own) * view.shape[axis]
-    return strides
-
-
-def _with_strides(cells: np.ndarray, strides: list[int]) -> np.ndarray:
-    spans = [stride * (length - 1) for stride, length in zip(strides, cells.shape)]
-    memory = np.empty(sum(abs(span) for span in spans) // cells.itemsize + 1, cells.dtype)
-    view: np.ndarray = np.ndarray(cells.shape, cells.dtype, memory, -sum(span for span in spans if span < 0), strides)
-    view[...] = cells
-    return view
 
 
 def _stencil(kernel: Any, mode: str, options: dict[str, Any]) -> Any:
@@ -166,8 +150,8 @@ class Freezer(cloudpickle.Pickler):
             return recipe_of_map(value)
         if type(value) is np.ma.MaskedArray:  # Its own pickle has a soft mask, and always a whole one.
             return _masked, (value.data, np.ma.getmask(value), vars(value).get("_fill_value"), value.hardmask)
-        if type(value) is np.ndarray and value.dtype.kind in "biufc" and not value.flags.forc:
-            return _with_strides, (np.ascontiguousarray(value), _closed_up_strides(value))
+        if type(value) is np.ndarray and value.dtype.kind in "biufc" and (layout := layout_of(value)) not in ("C", "F"):
+            return array_from, (cells_in(value, layout), value.shape, value.dtype, layout, False)
         if type(value).__name__ in _NETCDF:
             self.in_netcdf.append(value)
         if "xarray.DataArray" in kinds or "xarray.Dataset" in kinds:
@@ -228,7 +212,35 @@ def frozen(value: Any) -> bytes:
     return freezer.file.getvalue()
 
 
+def _freezer_of_variables() -> Freeze:
+    """A machine keeps its own generators, whose states go back to the client."""
+    generators = SharedObjects(only_generators=True)
+
+    def freeze(value: Any, reference_to: Callable[[Any], Any]) -> bytes:
+        freezer = type("Freezer", (Freezer,), {"persistent_id": staticmethod(reference_to)})(shared=generators)
+        freezer.dump(value)
+        return freezer.file.getvalue()
+
+    return freeze
+
+
+def _own_accessors() -> set[str]:
+    """The names under which the analyst's code is registered with xarray or pandas."""
+    classes = {"xarray": ("DataArray", "Dataset", "DataTree"), "pandas": ("DataFrame", "Index", "Series")}
+    return {name for package, kinds in classes.items() for kind in kinds
+            for name, one in vars(getattr(sys.modules.get(package), kind, object)).items()
+            if type(one).__name__.endswith("Accessor") and is_analysts_code(getattr(one, "_accessor", None))}
+
+
 class _DigestOfThawed(Digest):
+    def may_look_up_members(self) -> bool:
+        """Whether the code that it has met may take members from the analyst's modules that it has not hashed."""
+        owners = {owner for owner, members in self._holders.values() if members is not vars(sys.modules["__main__"])}
+        takes_by_text = self._words & {"attrgetter", "getattr", "getmembers", "hasattr", "methodcaller"}
+        return bool((owners - {""} and takes_by_text) or "globals()" in owners or {"sys", "modules"} <= self._words
+                    or self._words & {"__import__", "__subclasses__", "import_module", *_own_accessors()}
+                    or any(name in self.left_out for _, name in self._taken))
+
     def _parts(self, value: Any) -> Iterable[Any]:
         return super()._parts(set(value) if issubclass(type(value), InOrder) else value)
 
@@ -257,6 +269,8 @@ class Fingerprint:
         self._hash = (digest := _DigestOfThawed(self._left_out)).of(self._parts, steps)
         self.imports = sorted({name for code in digest.code if inspect.isfunction(code) and is_analysts_code(code)
                                for name in imports_of(code) if name in sys.modules and is_analysts(name)})
+        if digest.words() & {"__import__", "import_module"}:  # which may be given a variable
+            self.imports += sorted(digest.words() & analysts_modules().keys())
         self.imports += sorted(freezer.libraries)  # or a closure of theirs would pass for the analyst's
         sent = set(map(id, freezer.code))
         self._names = {name: one for name, one in vars(sys.modules["__main__"]).items() if id(one) in sent}
@@ -267,8 +281,11 @@ class Fingerprint:
         self.generators.add_hidden(digest.values_met())
         self._settings, self._code = Settings(), LoadedCode()
         self._of_modules = ModuleSettings() if freezer.code else None
+        self._state = ModuleState(_freezer_of_variables(), freezer.memo.copy(), self._left_out) if (
+            freezer.code and digest.may_look_up_members()) else None
         self._in_queries = _named_in_queries(freezer.code, digest.words())
-        refuse_stale_functions(digest.values_met() if "numba" in sys.modules else ())
+        refuse_stale_functions(met := digest.values_met() if "numba" in sys.modules else [])
+        self._inherited = InheritedOptions(met)
         self._orders = orders.digests(_digest_of_thawed)
         self._roots = roots if self._orders else []
         walked = {id(one) for _, one in orders.sets}
@@ -300,8 +317,9 @@ class Fingerprint:
                            "files afresh. If you have edited one of those, reload it or open it again. If you have "
                            "set a variable inside a module, pass its value to your function instead. If you have "
                            "changed an array since you gave it to a step, give the step a copy")
-        if self._of_modules:
+        if self._of_modules and not (self._state and self._state.apply()):
             self._of_modules.apply()
+        self._inherited.compile(lambda: self._values_met(steps))
         for function, variables in self._in_queries:
             function.__globals__.update(variables)
         here = Orders(self._roots, self._left_out).digests(_digest_of_thawed) if self._orders else {}
