@@ -6,15 +6,18 @@ Group: commits. Kind: wrong answer. Rank: 4. State: open.
 
 **How it showed.** Every holder of a result stalls inside the program's own `finish`, and the job is computed again with a different result. It stops, and asks the user to resume once those machines are surely stopped.
 The user resumes although one is only stalled. The job writes its file and exits with 0. The holder wakes, writes the old result over the file, and exits with 1, saying that its result was withdrawn.
-A launch that is killed between the new result and that request leaves the user unwarned too.
 
 **Cause.** A process that wakes goes on in the user's code, which may write anywhere. No code of Blockwork runs before it does.
 
-**Attempts.** Three ways were weighed, and none was built.
+**Attempts.** The case in which [the user had not been asked](a-resume-after-a-kill-is-taken-for-the-word-that-a-holder-is-stopped.md) is fixed. What is left takes a false word, and has no fix that lets the job finish:
 
-- A thread could end the launcher once its lease has lapsed. It wakes at the same moment as `finish`, and a write that is already in the kernel or on its way to a file server lands anyway.
-- The job could give `finish` the old result again. But that is on the silent machines, and if it could be had, nothing would have been computed again.
-- The job could refuse every resume. Then a machine that has really died would cost all of the job's work, and a new job could be overwritten in the same way.
+1. Take two runs that are alike up to the resume. In one the holder is dead. In the other it is stalled just before a `write` of the user's own. It sends nothing in either, so the new machines must act alike in both.
+2. They cannot give `finish` the old result, which only that holder has. So they give it the new one, or none.
+3. If they give it none, a real death costs the whole job. The user must then start a new job, whose file the holder can overwrite just the same.
+4. If they give it the new one, the holder's next instruction overwrites the file, perhaps long after all other processes have ended.
+
+So only the holder's own machine could prevent the write. A thread that watches its lease wakes no sooner than `finish` does.
+A timer of the kernel that sends SIGKILL would end a stopped process, and pass the test below. But it stands still in a paused virtual machine, cannot recall a write that is on its way to a file server, and would kill the script of a user who has only pressed Ctrl-Z. It was not built.
 
 **To avoid it.** Stop the old machines before you resume, or write the file with `write_by_rename`, which is fenced.
 

@@ -9,21 +9,28 @@
 namespace bw {
 namespace {
 
-void begin_finish(const PreparedJob& job, const Record& record, Hash digest) {
-  // A resume that has itself computed the result again was given before the user knew of any risk.
-  const bool are_others_gone = job.was_resumed_after_end && !job.runs_again;
+void ask_until_answered(const PreparedJob& job, const std::function<bool(Registers&)>& ask) {
   const std::unique_ptr<Registers> registers =
       storage::open_registers(job.setup.ledger, job.file.node->share_with);
-  RoleLease::Answer answer{};
   wait_for_ledger(
-      [&] {
-        answer = try_to_begin_finish(*registers, record, digest, are_others_gone, job.resumed_in);
-        return answer != RoleLease::Answer::unanswered;
-      },
+      [&] { return ask(*registers); },
       [&] {
         throw JobFailed("stopped by a signal while waiting for the ledger; continue with: " +
                         job.resume_command());
       });
+}
+
+void begin_finish(const PreparedJob& job, const Record& record, Hash digest) {
+  bool has_warned = false;
+  const auto warn = [&] {
+    if (!std::exchange(has_warned, true))
+      say("before you resume this job, stop the machine that fell silent in `finish`");
+  };
+  RoleLease::Answer answer{};
+  ask_until_answered(job, [&](Registers& registers) {
+    answer = try_to_begin_finish(registers, record, digest, job.heeded_warning, warn);
+    return answer != RoleLease::Answer::unanswered;
+  });
   if (answer == RoleLease::Answer::yes) return;
   throw JobFailed(
       "a machine fell silent in `finish`, and the result that has been computed since may differ. "
@@ -33,6 +40,15 @@ void begin_finish(const PreparedJob& job, const Record& record, Hash digest) {
 }
 
 }  // namespace
+
+std::string read_warning_of_finish(const PreparedJob& job, const Record& record) {
+  std::optional<std::string> warning;
+  ask_until_answered(job, [&](Registers& registers) {
+    warning = find_warning_of_finish(registers, record);
+    return warning.has_value();
+  });
+  return *warning;
+}
 
 void guard_own_finish(const PreparedJob& job, const Record& record, const OutputFiles& outputs) {
   detail::PublisherRole& role = detail::publisher_role().value();

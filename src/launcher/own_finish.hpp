@@ -5,6 +5,9 @@
 
 namespace bw {
 
+// For PreparedJob::heeded_warning. Call it as a resume on separate machines begins.
+std::string read_warning_of_finish(const PreparedJob& job, const Record& record);
+
 // Call it while a holder on separate machines gives the program its result. The program's `finish`
 // then begins only if the ledger allows that (protocol/publishing/finish_log.hpp), and otherwise
 // JobFailed is thrown in its place.

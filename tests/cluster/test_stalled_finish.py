@@ -87,6 +87,25 @@ def test_once_it_has_been_told_a_resume_goes_on_although_the_refused_result_is_l
 
 
 @pytest.mark.long
+def test_a_resume_is_no_word_if_the_launch_before_it_was_killed_before_its_warning(jobs, start_node):
+    ash, birch = stall_the_only_holder(jobs, start_node)
+    gate = jobs.folder / "input.gate-900"
+    gate.touch()
+    killed = jobs.resume(birch)
+    killed.wait_for(lambda status: status["recoveries"] > 1)
+    killed.process.send_signal(signal.SIGSTOP)  # Its node goes on without it.
+    gate.unlink()
+    killed.wait_for(lambda status: status["state"] == "done")
+    killed.kill()
+
+    unaware = jobs.resume(birch)
+    assert unaware.wait() == 1 and "fell silent in `finish`" in unaware.stderr
+    assert (jobs.folder / "input.answer").read_text() == ""
+    ash.kill()
+    assert jobs.resume(birch).outcome()["answer"] == (jobs.folder / "input.answer").read_text()
+
+
+@pytest.mark.long
 @pytest.mark.known_issue("a-holder-that-was-declared-stopped-overwrites-a-file-of-finish")
 def test_a_holder_that_was_declared_stopped_leaves_the_file_of_finish_alone(jobs, start_node):
     ash, birch = stall_the_only_holder(jobs, start_node)

@@ -3,30 +3,49 @@
 #include <fmt/format.h>
 
 namespace bw {
+namespace {
 
-RoleLease::Answer try_to_begin_finish(Registers& registers, const Record& record, Hash digest,
-                                      bool are_others_gone, std::optional<Epoch> resumed_in) {
-  using Answer = RoleLease::Answer;
-  struct Given {
-    Epoch epoch;
-    Hash log;
-    Hash digest;
-  };
+using Answer = RoleLease::Answer;
+
+struct Given {
+  Epoch epoch;
+  Hash log;
+  Hash digest;
+};
+
+std::string name_of_chain(const Record& record) {
+  return fmt::format("finish-{:016x}-{}", record.run.value, record.fresh_starts);
+}
+
+std::string name_of_warning(const Record& record, const Given& given) {
+  return fmt::format("refused-{}-{}", name_of_chain(record), given.epoch.value);
+}
+
+}  // namespace
+
+std::optional<std::string> find_warning_of_finish(Registers& registers, const Record& record) {
+  RoleLease chain(registers, {name_of_chain(record)}, "", 0);
+  if (chain.refresh(Time()) == Answer::unanswered) return std::nullopt;
+  if (chain.entries().empty()) return "";
+  const std::string name = name_of_warning(record, from_bytes<Given>(chain.entries().back().note));
+  const std::optional<Bytes> warning = registers.read(name);
+  if (!warning) return std::nullopt;
+  return warning->empty() ? "" : name;
+}
+
+Answer try_to_begin_finish(Registers& registers, const Record& record, Hash digest,
+                           const std::string& heeded_warning, const std::function<void()>& warn) {
   const Given ours{record.view->epoch, record.outcome->log.manifest, digest};
-  const std::string name = fmt::format("finish-{:016x}-{}", record.run.value, record.fresh_starts);
-  RoleLease chain(registers, {name}, "", 0);
+  RoleLease chain(registers, {name_of_chain(record)}, "", 0);
   while (chain.refresh(Time()) != Answer::unanswered) {
     if (!chain.entries().empty()) {
       const auto last = from_bytes<Given>(chain.entries().back().note);
       if (last.log == ours.log || last.digest == ours.digest) return Answer::yes;
       if (last.epoch > ours.epoch) return Answer::no;
-      if (!are_others_gone) {
-        const std::optional<Bytes> first_refused =
-            registers.propose(fmt::format("refused-{}-{}", name, last.epoch.value),
-                              to_bytes(ours.epoch), Durable::yes);
-        if (!first_refused) return Answer::unanswered;
-        const auto warned_in = from_bytes<Epoch>(*first_refused);
-        if (warned_in == ours.epoch || resumed_in < warned_in) return Answer::no;
+      if (const std::string warning = name_of_warning(record, last); warning != heeded_warning) {
+        warn();
+        return registers.propose(warning, to_bytes(ours.epoch), Durable::yes) ? Answer::no
+                                                                              : Answer::unanswered;
       }
     }
     const Answer answer = chain.try_take(Time(), to_bytes(ours));
