@@ -1,6 +1,6 @@
-# A damaged register is taken for a ledger that does not answer
+# A damaged register was taken for a ledger that does not answer
 
-Group: progress. Kind: broken promise. Rank: 4. State: open.
+Group: progress. Kind: broken promise. Rank: 4. State: fixed.
 
 **Found by.** An independent check of the operator's tools. It breaks promise 53.
 
@@ -8,6 +8,9 @@ Group: progress. Kind: broken promise. Rank: 4. State: open.
 
 **Cause.** A register whose checksum fails reads as no answer.
 
-**To avoid it.** Restore that register, or remove it.
+**Fix.** A ledger in a directory names the damaged file and the remedies. The job still waits, since nothing else has that value, and goes on by itself once the file is restored.
+In etcd, a read turns to another member, as before. A damaged object in a bucket is still not named.
 
-**Test.** `test_damaged_registers.py::test_a_damaged_register_is_named`, which is expected to fail.
+**Cost.** None.
+
+**Test.** `test_damaged_registers.py::test_a_damaged_register_is_named`.

@@ -47,12 +47,14 @@ def test_a_gap_among_the_publishers_does_not_end_the_script_with_0(jobs):
     assert printed(jobs, ["resume", "job"]) == "the end\n"
 
 
-@pytest.mark.known_issue("a-damaged-register-is-waited-for")
 def test_a_damaged_register_is_named(jobs):
     fail_here(WRITES.replace("FAULT", "fail_once"), "--dir", "job")
     damaged = register("editions-*")
-    damaged.write_bytes(damaged.read_bytes()[::-1])
+    backup = damaged.read_bytes()
+    damaged.write_bytes(backup[::-1])
     resumed = jobs.spawn([BLOCKWORK, "resume", "job"], jobs.folder / "job")
     wait_until(lambda: resumed.process.poll() is not None or re.search("does not answer|editions-", resumed.stderr),
                lambda: resumed.stderr)
     assert damaged.name in resumed.stderr
+    damaged.write_bytes(backup)
+    assert resumed.wait() == 0 and Path("t.csv").read_text() == "n\n1\n"

@@ -1,6 +1,10 @@
 #include "storage/ledger/checked_value.hpp"
 
+#include <fmt/format.h>
+
+#include <atomic>
 #include <blockwork/serialize.hpp>
+#include <cstdio>
 
 #include "core/hash.hpp"
 #include "core/xxh3.hpp"
@@ -32,6 +36,20 @@ std::optional<Bytes> unwrap_checked(std::uint64_t version, const Bytes& checked)
   } catch (const Malformed&) {
     return std::nullopt;
   }
+}
+
+std::optional<Bytes> unwrap_register(std::uint64_t version, const Bytes& checked,
+                                     std::string_view where) {
+  static std::atomic_flag explained;
+  std::optional<Bytes> value = unwrap_checked(version, checked);
+  if (!value && !is_of_earlier_version(checked) && !explained.test_and_set()) {
+    std::fputs(fmt::format("blockwork: {} is damaged; restore it from a backup, or move the ledger "
+                           "away and resume with --from-start\n",
+                           where)
+                   .c_str(),
+               stderr);
+  }
+  return value;
 }
 
 bool is_of_earlier_version(const Bytes& checked) {

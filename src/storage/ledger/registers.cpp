@@ -23,7 +23,7 @@ class DirectoryRegisters final : public Registers {
     const File file(dir_ / name, O_RDONLY);
     if (!file) return errno == ENOENT ? std::optional(Bytes()) : std::nullopt;
     const std::optional<Bytes> checked = file.read_whole(2 * max_value_bytes);
-    return checked ? unwrap_checked(version, *checked) : std::nullopt;
+    return checked ? unwrap_register(version, *checked, (dir_ / name).native()) : std::nullopt;
   }
 
   std::optional<Bytes> propose(const std::string& name, const Bytes& value,
