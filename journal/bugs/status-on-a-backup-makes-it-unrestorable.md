@@ -8,7 +8,7 @@ Group: commits. Kind: broken promise. Rank: 2. State: fixed.
 
 **Cause.** The copy still names the live ledger. Status saved that ledger's newer record in it, as the last that it had shown.
 
-**Fix.** Status saves nothing in a store that is not where its node last ran.
+**Fix.** Status saves nothing in a store that is not where its node last ran. A second check found the same for a job on one host with its ledger elsewhere, so there it saves nothing outside the directory in which the coordinator last ran.
 
 **Test.** `test_backups.py`.
 

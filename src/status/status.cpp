@@ -103,10 +103,12 @@ std::vector<Status::Quarantine> quarantines_of(const Record& record) {
 
 // A copy of a store, such as a backup, still names the live ledger. If it remembered what that has
 // come to hold, it would refuse the backup of the ledger that was made along with it.
-bool is_copy_of_store(const JobDir& dir, const JobFile& job) {
-  if (!job.node || job.node->name.empty() || job.node->is_slurms) return false;
+bool is_copy_of_store(const JobDir& dir, const JobFile& job, const Record& record) {
+  if (job.node && (job.node->name.empty() || job.node->is_slurms)) return false;
+  const fs::path original =
+      job.node ? fs::path(job.node->dir) : fs::path(record.view->coordinator.store).parent_path();
   std::error_code absent;
-  return !fs::equivalent(job.node->dir, through_held(dir.path()).path(), absent);
+  return !fs::equivalent(original, through_held(dir.path()).path(), absent);
 }
 
 void remember_shown(const JobDir& dir, const Record& record, bool is_running) {
@@ -252,7 +254,7 @@ Status look_up_status(const JobDir& dir) {
     running = is_changing.value_or(true);
   }
 
-  if (answers && ledger->latest().record && !is_copy_of_store(dir, job))
+  if (answers && ledger->latest().record && !is_copy_of_store(dir, job, *ledger->latest().record))
     remember_shown(dir, *ledger->latest().record, running);
   Status status = as_shown(status_of(answers ? ledger->latest() : last_known(dir)), job);
   status.running = running;

@@ -31,3 +31,17 @@ def test_status_on_a_backup_does_not_make_it_newer_than_its_ledger(jobs, start_n
         shutil.copytree(backup / part, jobs.folder / part)
     probe.clear("slow")
     assert {node.outcome().get("answer") for node in start()} == {None, probe.answer()}
+
+
+def test_nor_does_status_on_a_backup_of_a_job_on_one_host(jobs, s3):
+    job = Probe(jobs, 300).set("slow").start("--machines 2 --processes 1 --commit 2 --ledger s3://bucket/ledger")
+    job.wait_for_commit()
+    job.kill()
+    saved, backup = job.status()["committed_round"], jobs.folder / "backup"
+    shutil.copytree(job.dir, backup)
+    (backup / "shown-record").unlink()
+    resumed = jobs.resume(job)
+    resumed.wait_for(lambda status: status["committed_round"] > saved)
+    resumed.kill()
+    assert "committed_round" in blockwork("status --json", backup).stdout
+    assert not (backup / "shown-record").exists()
