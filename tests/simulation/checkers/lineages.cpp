@@ -31,6 +31,8 @@ class Lineages : public Checker {
   }
 
   void on_record(const Record* before, const Record& after) override {
+    if (is_new_commit(before, after) && before->commit)
+      replaced_at_[before->commit->generation] = world_.now();
     if (before == nullptr) return;
     if (before->view->coordinator.instance != after.view->coordinator.instance)
       deserted_at_ = status_at_;
@@ -170,7 +172,17 @@ class Lineages : public Checker {
   }
 
   void on_discard(const Machine& machine, Hash blob) override {
-    for (const auto& [generation, replicas] : replicas_) check_discard(replicas, machine, blob);
+    for (const auto& [generation, replicas] : replicas_) {
+      if (!is_left_over(generation, machine, blob)) check_discard(replicas, machine, blob);
+    }
+  }
+
+  // A commit that a later one had replaced may come back from its lasting copy. Its old blobs are
+  // garbage until their machine has learned of that, and has looked at them again.
+  bool is_left_over(Generation commit, const Machine& machine, Hash blob) const {
+    const auto replaced = replaced_at_.find(commit);
+    return replaced != replaced_at_.end() &&
+           machine.disk.contents().at(blob).used_at <= replaced->second;
   }
 
   void check_discard(const Replicas& replicas, const Machine& machine, Hash blob) const {
@@ -187,6 +199,7 @@ class Lineages : public Checker {
   std::map<std::size_t, Time> could_sign_since_;
   std::optional<Time> signed_at_;
   std::map<Generation, Time> set_aside_at_;
+  std::map<Generation, Time> replaced_at_;  // by a later commit
   Time status_at_{};
   std::optional<Time> deserted_at_;  // the last status before a takeover, unless a commit followed
 };

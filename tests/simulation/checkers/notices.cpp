@@ -3,6 +3,7 @@
 // commit.
 
 #include "checkers/checker.hpp"
+#include "protocol/segments/lanes.hpp"
 
 namespace bw::sim {
 namespace {
@@ -56,7 +57,8 @@ class Notices : public Checker {
     if (event == "gone:too-soon") {
       // If others stay, a machine gives up its window, and is let go all the same.
       const Duration limit = world_.settings.timeouts.grace_for_node();
-      expect(!is_undisturbed() || (!does_any_stay() && has_window_outlasted(*machine, limit)),
+      const bool awaits_window = has_window_outlasted(*machine, limit) || is_first_window_open();
+      expect(!is_undisturbed() || (!does_any_stay() && awaits_window),
              "{} was not let go within its grace", machine->name);
     }
     // The job takes any other end as a death.
@@ -140,6 +142,16 @@ class Notices : public Checker {
            std::ranges::any_of(open_at_notice_.at(&machine), [&](std::int64_t window) {
              return !finished_at_.contains(window) || finished_at_.at(window) > deadline;
            });
+  }
+
+  // Whether the first window that is not committed has been under way since its machine's notice.
+  // All machines then wait for it, since no commit can be made without it.
+  bool is_first_window_open() const {
+    if (open_at_notice_.empty()) return false;
+    const std::int64_t window = committed_windows(*world_.ledger.record());
+    return !finished_at_.contains(window) &&
+           std::ranges::any_of(open_at_notice_,
+                               [&](const auto& entry) { return entry.second.contains(window); });
   }
 
   bool are_notices_alone() const {
