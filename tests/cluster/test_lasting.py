@@ -59,6 +59,38 @@ def test_several_machines_go_on_with_a_job_that_began_on_one(jobs):
     fleets.start(2).finish()
 
 
+def test_a_job_for_one_machine_keeps_saving_on_each_new_one(jobs, drill):
+    fleets, saved = Fleets(jobs, drill), 0
+    for _ in range(3):
+        status = fleets.start(1).advance_until(lambda it: it.get("lasting_round", 0) > saved or it["state"] == "done")
+        assert status["lasting_round"] > saved
+        fleets.vanish(with_disks=False)
+        saved = fleets.gone[-1].status()["lasting_round"]
+    fleets.start(1).finish()
+
+
+def test_a_machine_without_the_mount_spoils_no_copy(jobs, drill):
+    place, own_disk = jobs.folder / "shared", jobs.folder / "beneath-the-mount"
+    fleets = Fleets(jobs, drill).start(2, "--lasting-copy", place)
+    fleets.commit()
+    coordinator = fleets.nodes[0].status()["coordinator"]
+    fleets.nodes.sort(key=lambda node: node.dir.name != coordinator)
+    fleets.nodes.pop().kill()
+    fleets.start(1, "--lasting-copy", own_disk).advance_until(lambda _: objects_in(own_disk))
+    saved = fleets.commit()
+    fleets.vanish()
+    fleets.start(2, "--lasting-copy", place).finish()
+    fleets.check_never_went_behind(saved)
+
+
+def test_a_coordinator_without_the_mount_records_no_copy(jobs, drill):
+    fleets = Fleets(jobs, drill).start(1, "--lasting-copy", jobs.folder / "beneath-the-mount")
+    fleets.wait_for(lambda status: status["state"] == "running")
+    fleets.start(1, "--lasting-copy", jobs.folder / "shared").wait_for(lambda status: len(status["machines"]) == 2)
+    status = fleets.advance_until(lambda status: status.get("lasting_trouble") or status["state"] == "done")
+    assert "mount the folder on both" in status.get("lasting_trouble", "")
+
+
 def test_a_bucket_shows_nothing_of_the_states(jobs, s3, drill):
     fleets = Fleets(jobs, drill, node_options="--lasting-copy s3://bucket/copies").start(2)
     fleets.commit()

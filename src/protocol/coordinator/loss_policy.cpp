@@ -35,6 +35,12 @@ bool may_redo(const ClusterSnapshot& cluster) {
   return cluster.settings.on_loss == OnLoss::redo && cluster.plan.rereadable;
 }
 
+// Nobody can retrieve the lasting copy then, but that is no sign that it is lost. Nor could the job
+// finish without room.
+bool lacks_room_for_its_copy(const ClusterSnapshot& cluster) {
+  return cluster.record.is_commit_lasting() && !cluster.is_any_present(&Heartbeat::takes_replicas);
+}
+
 std::string name_of(const std::shared_ptr<const Commit>& commit) {
   return commit ? fmt::format("round {}", commit->round.value) : "the input";
 }
@@ -52,7 +58,7 @@ void LossPolicy::observe(const ClusterSnapshot& cluster, const Situation& situat
   returned_copy_ = situation.returned_copy;
   const std::pair latest(cluster.view.epoch, record.holder_signs);
   if (std::exchange(seen_, latest).value_or(latest) != latest || !situation.ledger_works ||
-      situation.has_holder_answered) {
+      situation.has_holder_answered || (situation.is_paused && lacks_room_for_its_copy(cluster))) {
     silent_since_ = cluster.now;
     deserted_since_.reset();
   }

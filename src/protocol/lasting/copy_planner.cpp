@@ -54,6 +54,8 @@ void CopyPlanner::update(const ClusterSnapshot& cluster) {
   if (!sweeper_ || record.outcome) return;
   const bool is_hurried = record.commit && must_hurry(cluster);
   if (open_) collect_results(cluster);
+  // It may be this machine that lacks the mount, and then the copy is only on its own disk.
+  if (open_ && open_->is_complete() && open_->has_absent_upload && !shares_place_) give_up();
   // One that is complete may have been proposed, and so stays open until the ledger has decided.
   if (open_ && !open_->is_complete()) {
     // In a job that slides nearly all of it is output, which the next copy would need too.
@@ -118,9 +120,19 @@ void CopyPlanner::collect_results(const ClusterSnapshot& cluster) {
   std::erase_if(copy.requests, [&](const auto& entry) {
     const auto& [machine, request] = entry;
     const PeerState* peer = cluster.replicas.peer(machine);
-    const std::optional<UploadResult> result =
+    std::optional<UploadResult> result =
         peer != nullptr ? peer->heartbeat->store.lasting.upload : UploadResult{request.id};
     if (!result || result->id != request.id) return false;
+    const UploadCheck::Finding finding = check_upload(cluster, machine, *result);
+    if (finding == UploadCheck::Finding::pending) return false;
+    shares_place_ = shares_place_ || finding == UploadCheck::Finding::seen;
+    const bool is_absent = finding == UploadCheck::Finding::absent;
+    if (is_absent) {
+      copy.has_absent_upload = true;
+      result = {.id = request.id,
+                .error = fmt::format("{} does not see what it has copied; mount the folder on both",
+                                     context_.self.name)};
+    }
     copy.commit.copy.indexes.insert(result->indexes.begin(), result->indexes.end());
     copy.log_bytes += result->log_bytes;
     copy.state_bytes += result->state_bytes;
@@ -128,11 +140,23 @@ void CopyPlanner::collect_results(const ClusterSnapshot& cluster) {
     copy.failed.insert(machine);
     std::ranges::copy(request.parts, std::back_inserter(copy.unassigned));
     if (!result->error.empty()) {
-      failed_at_[machine] = cluster.now;
+      // If this machine lacks the mount, it must not come to prefer itself as the uploader.
+      if (!is_absent || shares_place_) failed_at_[machine] = cluster.now;
       copy.error = fmt::format("{}: {}", cluster.view.member(machine).node.name, result->error);
     }
     return true;
   });
+}
+
+UploadCheck::Finding CopyPlanner::check_upload(const ClusterSnapshot& cluster, MachineId machine,
+                                               const UploadResult& result) {
+  LastingPlace& place = *context_.host.lasting_place(cluster.record.run);
+  if (result.indexes.empty() || place.is_same_everywhere() ||
+      cluster.view.member(machine).node.name == context_.self.name)
+    return UploadCheck::Finding::unknown;
+  const BlobLocation& index = result.indexes.begin()->second;
+  return upload_checks_.try_emplace(result.id.serial, context_, place, index)
+      .first->second.finding();
 }
 
 // A machine has one request at a time, so a part may wait for its holder. Returns false if some
@@ -211,6 +235,7 @@ void CopyPlanner::give_up() {
 
 void CopyPlanner::close() {
   open_.reset();
+  upload_checks_.clear();
   has_garbage_ = true;
 }
 

@@ -2,6 +2,7 @@
 
 #include "protocol/coordinator/cluster_snapshot.hpp"
 #include "protocol/lasting/sweeper.hpp"
+#include "protocol/lasting/upload_check.hpp"
 
 namespace bw {
 
@@ -34,6 +35,7 @@ class CopyPlanner {
     std::vector<Part> unassigned{};
     std::map<MachineId, UploadRequest> requests{};
     std::set<MachineId> failed{};
+    bool has_absent_upload = false;
     std::string error{};
     std::uint64_t log_bytes = 0;
     std::uint64_t state_bytes = 0;
@@ -42,6 +44,8 @@ class CopyPlanner {
   bool is_damaged(const ClusterSnapshot& cluster) const;
   void consider(const ClusterSnapshot& cluster, bool is_hurried);
   void collect_results(const ClusterSnapshot& cluster);
+  UploadCheck::Finding check_upload(const ClusterSnapshot& cluster, MachineId machine,
+                                    const UploadResult& result);
   bool assign_parts(const ClusterSnapshot& cluster);
   void give_up();
   void on_recorded();
@@ -54,6 +58,8 @@ class CopyPlanner {
   std::size_t checks_ = 0;
   Generation checked_;  // last
   std::optional<Copy> open_;
+  std::map<std::uint64_t, UploadCheck> upload_checks_;  // of the open copy, by the request's serial
+  bool shares_place_ = false;  // this machine has seen an upload of another
   std::uint64_t requests_made_ = 0;
   std::uint64_t whole_copy_ = 0;  // LastingCopy::began_in of the last that used no earlier one
   std::map<MachineId, Time> failed_at_;  // when each last could not write to the place

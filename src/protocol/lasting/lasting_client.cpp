@@ -14,7 +14,7 @@ LastingClient::LastingClient(NodeContext& context, ReplicaManager& replica_manag
 
 void LastingClient::on_record(const Record& record) {
   record_ = record;
-  if (record.outcome) upload_.reset();
+  if (record.outcome) drop_upload();
   for (auto entry = retrievals_.begin(); entry != retrievals_.end();) {
     std::optional<Retrieval::Sources> sources = sources_of(entry->first);
     if (sources) entry->second.set_sources(std::move(*sources));
@@ -24,12 +24,14 @@ void LastingClient::on_record(const Record& record) {
 
 void LastingClient::on_requests(const LastingRequests& requests) {
   refusal_.reset();
-  if (upload_ && (!requests.upload || requests.upload->id != upload_->id())) {
-    if (!upload_->result()) replica_manager_.on_blobs_released();
-    upload_.reset();
-  }
+  if (upload_ && (!requests.upload || requests.upload->id != upload_->id())) drop_upload();
   if (requests.upload && !upload_) begin_upload(*requests.upload);
   if (std::exchange(orphans_, requests.orphans) != requests.orphans) look_for_orphans();
+}
+
+void LastingClient::drop_upload() {
+  if (upload_ && !upload_->result()) replica_manager_.on_blobs_released();
+  upload_.reset();
 }
 
 void LastingClient::begin_upload(const UploadRequest& request) {

@@ -23,6 +23,7 @@ class LastingClient {
 
  private:
   void begin_upload(const UploadRequest& request);
+  void drop_upload();
   void retrieve(Hash manifest, const std::vector<Hash>& hashes);
   std::optional<Retrieval::Sources> sources_of(Hash manifest) const;  // if the commit names it
   void look_for_orphans();

@@ -3,7 +3,7 @@
 namespace bw {
 namespace {
 
-// One machine that fails may lack keys or a mount. If a second does, the source is to blame.
+// One machine that fails may lack keys or a mount. If a second does, the shard counts as missing.
 constexpr std::size_t max_failures = 2;
 
 }  // namespace
@@ -40,18 +40,24 @@ bool LastingSources::may_try(const Machine& machine, const Shard& shard) const {
 }
 
 // The choice stays the same from one decision to the next, and spreads the shards over the
-// machines.
+// machines. Any number may lack a mount, so others still try a shard that counts as missing. Those
+// must not have failed at anything yet, or in an outage every machine would try every shard.
 std::optional<MachineId> LastingSources::choose(const Shard& shard) const {
-  if (failures_.count(shard.manifest) >= max_failures) return std::nullopt;
+  const bool is_missing = failures_.count(shard.manifest) >= max_failures;
   if (!is_any_store_seen_ && !is_in_place(shard)) return std::nullopt;
   std::optional<MachineId> chosen;
   for (std::size_t step = 0; step < machines_.size(); ++step) {
     const Machine& machine = machines_[(shard.manifest.low / 2 + step) % machines_.size()];
-    if (!may_try(machine, shard)) continue;
+    if (!may_try(machine, shard) || (is_missing && !machine.report->unretrievable.empty()))
+      continue;
     if (machine.is_preferred) return machine.id;
     chosen = chosen.value_or(machine.id);
   }
   return chosen;
+}
+
+bool LastingSources::can_give(const Shard& shard) const {
+  return failures_.count(shard.manifest) < max_failures && choose(shard).has_value();
 }
 
 std::vector<MachineId> LastingSources::retrievers(const Shard& shard,

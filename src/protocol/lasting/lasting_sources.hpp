@@ -16,7 +16,7 @@ class LastingSources {
   void add_machine(MachineId machine, const Heartbeat& heartbeat, bool is_preferred);
   void add_unheld(const Shard& shard);
 
-  bool can_give(const Shard& shard) const { return choose(shard).has_value(); }
+  bool can_give(const Shard& shard) const;
   // The machines that are to retrieve it. Those of `wanted` that can are all among them, and so are
   // those that have failed, since the cause may pass.
   std::vector<MachineId> retrievers(const Shard& shard,

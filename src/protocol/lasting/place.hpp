@@ -30,6 +30,9 @@ class LastingPlace {
   // Rises while the bytes of a long read or write move, if the place can tell.
   virtual std::uint64_t progress() const { return 0; }
 
+  // Whether it is certain that all machines which name this place reach the same one.
+  virtual bool is_same_everywhere() const { return false; }
+
   virtual void list(std::function<void(std::optional<ObjectSizes>)> done) = 0;
   virtual void remove(std::vector<ObjectName> names,
                       std::function<void()> done) = 0;  // or tries to

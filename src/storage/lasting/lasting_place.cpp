@@ -80,6 +80,7 @@ class ThreadedPlace final : public LastingPlace {
   }
 
   std::uint64_t progress() const override { return folder_->progress(); }
+  bool is_same_everywhere() const override { return folder_->is_same_everywhere(); }
 
   void list(std::function<void(std::optional<ObjectSizes>)> done) override {
     call(std::move(done),

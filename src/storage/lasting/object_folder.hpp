@@ -13,7 +13,8 @@ class ObjectFolder {
   virtual void write(ObjectName name, std::vector<Bytes> contents) = 0;
   // Gives fewer bytes if the object is shorter or absent.
   virtual Bytes read(ObjectName name, std::uint64_t offset, std::uint64_t bytes) = 0;
-  virtual std::uint64_t progress() const { return 0; }  // see LastingPlace
+  virtual std::uint64_t progress() const { return 0; }       // see LastingPlace
+  virtual bool is_same_everywhere() const { return false; }  // likewise
   virtual ObjectSizes list() = 0;
   virtual void remove(std::span<const ObjectName> names) = 0;
   virtual void remove_if_empty() {}
