@@ -137,7 +137,7 @@ void ProgressDisplay::announce_changes(const Status& status) {
   if (!status.missing.empty() && status.missing != shown_.missing) announce_pause(status);
   if (!status.no_room.empty() && shown_.no_room.empty()) announce("paused: " + status.no_room);
   if (!status.saving && shown_.saving && status.no_room.empty()) {
-    announce("nothing more is being saved: there are not two machines with working stores");
+    announce("nothing more is being saved: too few machines have working stores");
   }
 }
 

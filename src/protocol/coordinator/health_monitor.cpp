@@ -70,12 +70,20 @@ std::optional<Incident> find_exception(const ClusterSnapshot& cluster, const Mem
   return Incident{Kind::threw, member.node.name, failure.site, std::string(message_of(failure))};
 }
 
-// Every machine that is, or may yet prove to be, alive and able to run the blocks in place of one
-// that has failed so many times. One whose disk is full may soon have room. But if it never has, a
-// flawed job must still end, so it counts only until the other has served one probation.
-std::vector<std::string> candidates_for_blocks(const ClusterSnapshot& cluster,
-                                               std::uint32_t failures) {
+// A machine whose disk is full may soon have room. But if it never has, a flawed job must still
+// end, so it counts only until the one that fails has served a probation. That limit is not needed
+// if every block has been past the failing round, which shows that the round has no flaw.
+bool counts_full_disks(const ClusterSnapshot& cluster, const Incident& incident,
+                       const Health& health) {
   constexpr std::uint32_t max_tries_while_others_are_full = 5;
+  return health.of(incident.machine).failures < max_tries_while_others_are_full ||
+         (incident.site && incident.site->round < cluster.standings.furthest_round());
+}
+
+// Every machine that is, or may yet prove to be, alive and able to run the blocks in place of one
+// that has failed.
+std::vector<std::string> candidates_for_blocks(const ClusterSnapshot& cluster,
+                                               bool with_full_disks) {
   std::vector<std::string> all;
   std::vector<std::string> with_store;
   for (const auto& [name, peer] : cluster.detector.peers()) {
@@ -88,7 +96,7 @@ std::vector<std::string> candidates_for_blocks(const ClusterSnapshot& cluster,
     all.push_back(name);
     if (!peer.heartbeat || !peer.heartbeat->store_failing) with_store.push_back(name);
   }
-  return with_store.empty() || failures < max_tries_while_others_are_full ? all : with_store;
+  return with_store.empty() || with_full_disks ? all : with_store;
 }
 
 }  // namespace
@@ -110,7 +118,7 @@ std::optional<Record> HealthMonitor::fail_job(const ClusterSnapshot& cluster) {
   for (const auto& [incident, failure] : found) {
     health.add(incident);
     const std::vector<std::string> candidates =
-        candidates_for_blocks(cluster, health.of(incident.machine).failures);
+        candidates_for_blocks(cluster, counts_full_disks(cluster, incident, health));
     if (!is_fault_of_job(incident, health, candidates, cluster.plan.slide.has_value())) continue;
     Record next = cluster.record;
     next.outcome = Outcome{failure.kind, failure.reason};

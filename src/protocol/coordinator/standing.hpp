@@ -36,6 +36,7 @@ class Standings {
   void add(const Incident& incident, Time now);
   // Call it with the slowest block's round, as that is shown.
   void on_round(Round round, Time now);
+  Round furthest_round() const { return furthest_round_; }  // of those, in any epoch
   // How many failures the machines whose last one was of that kind have lately had.
   std::uint32_t count(Incident::Kind kind, Time now) const;
 

@@ -64,8 +64,7 @@ TEST(DiskTrouble, APauseForRoomEndsBeforeTheNextCallback) {
 }
 
 // One machine cannot read the input while the others have no room.
-bool finishes(Duration bad_for, Duration full_for) {
-  Scenario scenario = plain_job(3);
+bool finishes(Duration bad_for, Duration full_for, Scenario scenario = plain_job(3)) {
   for (const std::size_t machine : {0, 1})
     scenario.faults.push_back({.kind = "full-disk", .machine = machine, .lasts = full_for});
   scenario.faults.push_back({.kind = "unreadable-input",
@@ -88,9 +87,36 @@ TEST(DiskTrouble, FullDisksDoNotMakeOneBadMachineAFlawOfTheJob) {
 }
 
 TEST(DiskTrouble, NorDoTheyIfBothFaultsLast) {
-  const bool has_finished = finishes(10h, 10min);
+  for (const Duration full_for : {6s, 7s, 8s, 15s, 600s}) EXPECT_TRUE(finishes(10h, full_for));
+}
+
+TEST(DiskTrouble, NorIfTheOthersNeedRoomToCompute) {
+  Scenario scenario = plain_job(3);
+  scenario.job = {.grid = {.blocks = {100, 4}, .windows = Windows()}, .writes_output = true};
+  scenario.declare = plain_sliding_job;
+  const bool has_finished = finishes(10h, 2min, scenario);
   known_issue("a-machine-that-stays-bad-fails-a-job-whose-other-disks-stay-full",
               [&] { EXPECT_TRUE(has_finished); });
+}
+
+// The others have been started again, and so only hold replicas.
+TEST(DiskTrouble, AJobGoesOnIfTheOnlyMachineThatMayWorkHasNoRoom) {
+  struct Watcher : Observer {
+    void on_status(const CoordinatorStatus& status) override {
+      names_full_store = names_full_store || !status.full_stores.empty();
+    }
+    bool names_full_store = false;
+  } watcher;
+  Scenario scenario = plain_job(3);
+  scenario.hardware.draws_tickets = true;
+  scenario.faults = {{.kind = "fail-stop", .wait = 3s, .machine = 0, .lasts = 1s},
+                     {.kind = "fail-stop", .wait = 3s, .machine = 1, .lasts = 1s},
+                     {.kind = "full-disk", .wait = 3s, .machine = 2}};
+  sim::Run run(scenario, false);
+  run.world().add_observer(watcher);
+  const RunResult result = run.finish();
+  EXPECT_FALSE(result.violation) << result.violation->text;
+  EXPECT_TRUE(watcher.names_full_store);
 }
 
 // Both machines stall just before the last try for a second holder of the result is over.
@@ -109,6 +135,29 @@ TEST(DiskTrouble, ADiskThatIsFreedDuringAStallStillTakesTheResult) {
   const RunResult result = run.finish();
   ASSERT_FALSE(result.violation) << result.violation->text;
   EXPECT_EQ(run.world().ledger.record()->outcome->log.holders.size(), 2);
+}
+
+TEST(DiskTrouble, ACommitWhoseUploadTheEndCutsShortIsDeleted) {
+  struct Watcher : Observer {
+    void on_record(const Record* /*before*/, const Record& after) override {
+      if (!first) first = after.commit;
+    }
+    std::shared_ptr<const Commit> first;
+  } watcher;
+  Scenario scenario = plain_job(2, 2s);
+  scenario.settings.has_lasting_place = true;
+  scenario.faults = {{.kind = "clock-jump", .lasts = 1s}};
+  sim::Run run(scenario, false);
+  World& world = run.world();
+  world.lasting.hung = 1;
+  world.add_observer(watcher);
+  const RunResult result = run.finish();
+  ASSERT_FALSE(result.violation) << result.violation->text;
+  while (world.now() < result.took + 1s) world.timeline.run_next();
+  for (const Machine& machine : world.machines) {
+    for (const Shard& shard : watcher.first->shards)
+      EXPECT_FALSE(machine.disk.keeps(shard.manifest));
+  }
 }
 
 // The job commits about once a tick, so its last commit often comes in the tick in which it ends.

@@ -421,9 +421,10 @@ TEST(Story, ACoordinatorThatKeepsRestartingLosesTheRole) {
 // Each failed once. Those that showed a bug of the protocol also have a scripted story.
 TEST(Story, SeedsWithDiskTroubleCongestionOrReservesPass) {
   for (const std::uint64_t seed : std::initializer_list<std::uint64_t>{
-           55007106037, 35945707864, 75945701279, 55008204148, 259304575, 46134302232, 95759302276,
-           45949006983, 5761505836, 5886503125, 75011503040, 75949003253, 45950104484, 75012602032,
-           35951203004, 85014803344, 5077306092})
+           55007106037, 35945707864, 75945701279, 55008204148, 259304575,   46134302232,
+           95759302276, 45949006983, 5761505836,  5886503125,  75011503040, 75949003253,
+           45950104484, 75012602032, 35951203004, 85014803344, 5077306092,  35953402182,
+           49015905971, 90015900884, 35954502618, 45017006104})
     EXPECT_FALSE(run_seed(seed, /*tracing=*/false).violation.has_value()) << seed;
 }
 
