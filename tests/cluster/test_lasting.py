@@ -8,12 +8,14 @@ import shutil
 import signal
 import stat
 import threading
+from pathlib import Path
 
 import pytest
 from fleets import Fleets
 from harness import BLOCKWORK, ROOT, blockwork, send_signal, wait_until
 from loads import Census
 from outputs import Writing
+from probe import Probe
 from request_hook import hooked, refusal
 from shim import FOR_EVER
 
@@ -306,3 +308,20 @@ def test_a_restart_says_whether_it_goes_to_the_copy_or_to_the_input(jobs, drill)
         fleets.wait_for(lambda status: status["lineage"] == lineage and status["missing_blocks"])
         assert destination in blockwork("restart", fleets.nodes[0].dir).stderr
     fleets.finish()
+
+
+@pytest.mark.known_issue("from-start-leaves-the-lasting-copy-of-a-later-job")
+def test_from_start_removes_the_copy_of_a_later_job(jobs, start_node):
+    probe, place = Probe(jobs, 10, "twice").set("slow").set("stall"), jobs.folder / "place"
+    node = start_node("ash", probe.command("--commit 2"), machines=1,
+                      more=["--lasting-copy", place, "--jobs-dir", jobs.folder / "jobs"])
+    wait_until(lambda: ") T " in Path(f"/proc/{node.process.pid}/stat").read_text(), "the first job's `finish`")
+    probe.set("gate-9")
+    node.process.send_signal(signal.SIGCONT)
+    wait_until((node.dir / "job-2/job.json").exists, "the second job")
+    node.wait_for(lambda status: status["state"] == "running" and status.get("lasting_round"))
+    node.kill()
+    probe.clear("slow")
+    probe.clear("gate-9")
+    assert jobs.resume(node, "--from-start").wait() == 0
+    assert objects_in(place) == []

@@ -56,6 +56,17 @@ TEST(KnownIssue, AChangeWhoseAnswerWasLostIsLoggedThoughAnotherFollowed) {
               [&] { EXPECT_THAT(host.events, testing::Contains(Event::repair)); });
 }
 
+// Three disks were too small for the blocks that they were given, and have passed a probe since.
+TEST(KnownIssue, BlocksAreSpreadOverDisksThatHaveRoomAgain) {
+  TestCluster c;
+  for (const char* name : {"m0", "m1", "m2"})
+    c.standings.add({Incident::Kind::store_full, name}, c.context.now);
+  c.pass(Timeouts::disk_retry);
+  const std::size_t machines = capacities(c.snapshot(), *c.view, c.record.health, {}).size();
+  known_issue("blocks-gather-on-one-machine-once-small-disks-have-filled",
+              [&] { EXPECT_GT(machines, 1); });
+}
+
 // Every link moves 100 MB/s. Of m3's, the input leaves 4 MB/s for the job's messages.
 TEST(KnownIssue, ALinkThatIsFullOfInputIsNotSlow) {
   TestCluster c;
