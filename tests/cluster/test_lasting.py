@@ -8,12 +8,14 @@ import shutil
 import signal
 import stat
 import threading
+from pathlib import Path
 
 import pytest
 from fleets import Fleets
 from harness import BLOCKWORK, ROOT, blockwork, send_signal, wait_until
 from loads import Census
 from outputs import Writing
+from probe import Probe
 from request_hook import hooked, refusal
 from shim import FOR_EVER
 
@@ -57,6 +59,38 @@ def test_several_machines_go_on_with_a_job_that_began_on_one(jobs):
     fleets.advance_until(lambda status: status.get("lasting_round"))
     fleets.vanish()
     fleets.start(2).finish()
+
+
+def test_a_job_for_one_machine_keeps_saving_on_each_new_one(jobs, drill):
+    fleets, saved = Fleets(jobs, drill), 0
+    for _ in range(3):
+        status = fleets.start(1).advance_until(lambda it: it.get("lasting_round", 0) > saved or it["state"] == "done")
+        assert status["lasting_round"] > saved
+        fleets.vanish(with_disks=False)
+        saved = fleets.gone[-1].status()["lasting_round"]
+    fleets.start(1).finish()
+
+
+def test_a_machine_without_the_mount_spoils_no_copy(jobs, drill):
+    place, own_disk = jobs.folder / "shared", jobs.folder / "beneath-the-mount"
+    fleets = Fleets(jobs, drill).start(2, "--lasting-copy", place)
+    fleets.commit()
+    coordinator = fleets.nodes[0].status()["coordinator"]
+    fleets.nodes.sort(key=lambda node: node.dir.name != coordinator)
+    fleets.nodes.pop().kill()
+    fleets.start(1, "--lasting-copy", own_disk).advance_until(lambda _: objects_in(own_disk))
+    saved = fleets.commit()
+    fleets.vanish()
+    fleets.start(2, "--lasting-copy", place).finish()
+    fleets.check_never_went_behind(saved)
+
+
+def test_a_coordinator_without_the_mount_records_no_copy(jobs, drill):
+    fleets = Fleets(jobs, drill).start(1, "--lasting-copy", jobs.folder / "beneath-the-mount")
+    fleets.wait_for(lambda status: status["state"] == "running")
+    fleets.start(1, "--lasting-copy", jobs.folder / "shared").wait_for(lambda status: len(status["machines"]) == 2)
+    status = fleets.advance_until(lambda status: status.get("lasting_trouble") or status["state"] == "done")
+    assert "mount the folder on both" in status.get("lasting_trouble", "")
 
 
 def test_a_bucket_shows_nothing_of_the_states(jobs, s3, drill):
@@ -274,3 +308,20 @@ def test_a_restart_says_whether_it_goes_to_the_copy_or_to_the_input(jobs, drill)
         fleets.wait_for(lambda status: status["lineage"] == lineage and status["missing_blocks"])
         assert destination in blockwork("restart", fleets.nodes[0].dir).stderr
     fleets.finish()
+
+
+@pytest.mark.known_issue("from-start-leaves-the-lasting-copy-of-a-later-job")
+def test_from_start_removes_the_copy_of_a_later_job(jobs, start_node):
+    probe, place = Probe(jobs, 10, "twice").set("slow").set("stall"), jobs.folder / "place"
+    node = start_node("ash", probe.command("--commit 2"), machines=1,
+                      more=["--lasting-copy", place, "--jobs-dir", jobs.folder / "jobs"])
+    wait_until(lambda: ") T " in Path(f"/proc/{node.process.pid}/stat").read_text(), "the first job's `finish`")
+    probe.set("gate-9")
+    node.process.send_signal(signal.SIGCONT)
+    wait_until((node.dir / "job-2/job.json").exists, "the second job")
+    node.wait_for(lambda status: status["state"] == "running" and status.get("lasting_round"))
+    node.kill()
+    probe.clear("slow")
+    probe.clear("gate-9")
+    assert jobs.resume(node, "--from-start").wait() == 0
+    assert objects_in(place) == []
