@@ -111,6 +111,7 @@ void add_input_options(CLI::App& app, bw::ModelOptions& input) {
 
 struct Request {
   std::vector<std::string> files;
+  bw::detail::Urls urls = bw::detail::Urls::patterns;
   std::optional<bw::Dataset> dataset;  // these three are as in Call
   std::string identity;
   std::string python;
@@ -178,7 +179,6 @@ struct Request {
     check();
     atlas.set_criteria(criteria);
     if (blocks) layout.blocks = parse_shape(*blocks, "--blocks");
-    files = bw::detail::expand_arguments(files);
   }
 
   void check() const {
@@ -233,7 +233,7 @@ struct Request {
     if (appender.extends_a_record()) headers = Headers::all;
     if (!synthetic) {
       Input opened = dataset ? open_dataset(*dataset, input, selection(appender))
-                             : open_input(files, input, headers, selection(appender));
+                             : open_input(files, input, headers, selection(appender), urls);
       appender.accept_input(*opened.source, identity);
       return opened;
     }
@@ -364,6 +364,7 @@ void run(const Request& request, bw::RunOptions options, Headers headers) {
 
 std::unique_ptr<Census> Census::declare(const Call& call, const bw::RunOptions& options) {
   Request request;
+  request.urls = bw::detail::Urls::names;
   request.dataset = call.dataset;
   request.identity = call.identity;
   request.python = call.python;
@@ -385,6 +386,7 @@ std::vector<std::string> Census::option_names() {
 int main(bw::RunOptions options) {
   Request request;
   request.parse(options.arguments, /*needs_output=*/true);
+  request.files = bw::detail::expand_arguments(request.files);
   request.is_in_script = bw::detail::is_in_batch_script();
   const bw::detail::SecondPlan second([&request, options] { run(request, options, Headers::all); });
   run(request, std::move(options), Headers::few);

@@ -9,7 +9,7 @@
 namespace census {
 
 struct Call {
-  std::vector<std::string> words;      // of `blockwork census`. It needs no --output.
+  std::vector<std::string> words;  // of `blockwork census`, but no patterns. It needs no --output.
   std::optional<bw::Dataset> dataset;  // in place of files
   std::string python;                  // the interpreter that draws a map
   bool reads_all_headers = false;      // If not, the job needs a bw::detail::SecondPlan that does.

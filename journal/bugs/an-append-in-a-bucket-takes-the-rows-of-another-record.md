@@ -8,7 +8,7 @@ Group: output. Kind: lost data. Rank: 4. State: fixed.
 
 **Cause.** An earlier output in NetCDF or Zarr was opened like an input, whose URL is a pattern unless nothing matches it.
 
-**Fix.** `TableReader`, and all that reads an earlier output in C++, open the one file or store of that name. The URL of an input is still a pattern, and [Python expands it twice](a-url-with-brackets-is-expanded-twice.md).
+**Fix.** `TableReader`, and all that reads an earlier output in C++, open the one file or store of that name. The URL of an input is still a pattern, and [Python expanded it twice](a-url-with-brackets-is-expanded-twice.md).
 
 **Test.** `test_loops_of_appends.py::test_and_never_under_another_that_this_matches_as_a_pattern` and `test_a_record_in_a_bucket_is_found_under_the_name_that_it_was_given`.
 

@@ -13,7 +13,6 @@
 #include "io/rereadable.hpp"
 #include "io/variable_layout.hpp"
 #include "objects/access.hpp"
-#include "objects/signed_urls.hpp"
 
 namespace bw {
 namespace {
@@ -100,11 +99,15 @@ std::optional<int> DataFile::time_axis(const VariableInfo& variable) const {
 }
 
 Dataset::Dataset(const std::vector<std::string>& paths_or_patterns, OutsideValidRange outside)
-    : files_(io::open_files(io::expand_patterns(paths_or_patterns), outside)) {}
+    : Dataset(detail::open_paths(paths_or_patterns, detail::Urls::patterns, outside)) {}
+
+Dataset detail::open_paths(const std::vector<std::string>& paths, Urls urls,
+                           OutsideValidRange outside) {
+  return Dataset::of(io::open_files(io::files_at(paths, urls), outside));
+}
 
 DataFile detail::open_named_file(const std::string& path, OutsideValidRange outside) {
-  const std::vector<io::ListedFile> one{{.path = objects::keep_signature(path)}};
-  return io::open_files(one, outside).front();
+  return open_paths({path}, Urls::names, outside).files().front();
 }
 
 Dataset Dataset::of(std::vector<DataFile> files) {

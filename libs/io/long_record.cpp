@@ -252,9 +252,9 @@ class Survey {
 
 namespace bw {
 
-Dataset detail::open_long_record(const std::vector<std::string>& paths_or_patterns,
+Dataset detail::open_long_record(const std::vector<std::string>& paths, Urls urls,
                                  OutsideValidRange outside) {
-  std::vector<io::ListedFile> files = io::expand_patterns(paths_or_patterns);
+  std::vector<io::ListedFile> files = io::files_at(paths, urls);
   std::map<std::string, io::Family> families = io::families_of(files);
   return Dataset::of(families.empty() ? io::open_files(files, outside)
                                       : io::Survey(std::move(families), outside).run());

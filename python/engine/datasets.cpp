@@ -8,6 +8,7 @@
 
 #include <blockwork/detail/file_stamps.hpp>
 #include <blockwork/detail/long_record.hpp>
+#include <blockwork/detail/named_file.hpp>
 #include <blockwork/io/calendar.hpp>
 #include <blockwork/io/dataset.hpp>
 #include <blockwork/io/grid_like.hpp>
@@ -114,6 +115,11 @@ void bind_variable(nb::module_& module) {
       });
 }
 
+// Python has expanded any patterns.
+bw::Dataset open_names(const Names& paths, bw::OutsideValidRange outside) {
+  return bw::detail::open_paths(paths, bw::detail::Urls::names, outside);
+}
+
 void bind_dataset(nb::module_& module) {
   module.def("expand_urls", &bw::expand_urls, nb::call_guard<Interruptible>());
   module.def("expand_arguments", &bw::detail::expand_arguments, nb::call_guard<Interruptible>());
@@ -126,14 +132,19 @@ void bind_dataset(nb::module_& module) {
       .def("is_time", &bw::DataFile::is_time)
       .def("variable", &bw::DataFile::variable);
   nb::class_<bw::Dataset>(module, "Dataset")
-      .def(nb::init<const Names&>(), nb::call_guard<Interruptible>())
+      .def(
+          "__init__",
+          [](bw::Dataset* self, const Names& paths) {
+            new (self) bw::Dataset(open_names(paths, bw::OutsideValidRange::refused));
+          },
+          nb::call_guard<Interruptible>())
       .def_static(
           "ignoring_valid_range",
-          [](const Names& paths) { return bw::Dataset(paths, bw::OutsideValidRange::kept); },
+          [](const Names& paths) { return open_names(paths, bw::OutsideValidRange::kept); },
           nb::call_guard<Interruptible>())
       .def_static(
           "applying_valid_range",
-          [](const Names& paths) { return bw::Dataset(paths, bw::OutsideValidRange::missing); },
+          [](const Names& paths) { return open_names(paths, bw::OutsideValidRange::missing); },
           nb::call_guard<Interruptible>())
       .def("files", [](const bw::Dataset& self) { return self.files(); })
       .def("variable_names", &bw::Dataset::variable_names)

@@ -58,7 +58,6 @@ def test_and_never_under_another_that_this_matches_as_a_pattern(jobs, s3, table,
     assert append("run[1]", files[1:3]).equals(append("plain", files[1:3]))
 
 
-@pytest.mark.known_issue("a-url-with-brackets-is-expanded-twice")
 def test_an_input_can_name_such_a_key_too(jobs, s3):
     for value, folder in enumerate(["run[1]", "run1"]):
         bw.compute(xr.DataArray([value + .5], dims="x", name="sst"), f"s3://bucket/{folder}/a.nc", processes=1)

@@ -62,14 +62,16 @@ std::optional<ModelGrid> presume_model(const bw::Dataset& dataset, const bw::Mod
 }  // namespace
 
 Input open_input(const std::vector<std::string>& paths, const bw::ModelOptions& options,
-                 Headers headers, const bw::Selection& selection) {
+                 Headers headers, const bw::Selection& selection, bw::detail::Urls urls) {
   // A range of times would leave files unread, and so unverified, whose dates may lie within it.
   if (headers == Headers::few && !selection.ranges[bw::ModelAxes::time_axis]) {
-    const bw::Dataset record = bw::detail::open_long_record(paths, options.outside_valid_range());
+    const bw::Dataset record =
+        bw::detail::open_long_record(paths, urls, options.outside_valid_range());
     if (std::optional<ModelGrid> model = presume_model(record, options, selection))
       return input_of(record, std::move(*model), options);
   }
-  return open_dataset(bw::Dataset(paths, options.outside_valid_range()), options, selection);
+  return open_dataset(bw::detail::open_paths(paths, urls, options.outside_valid_range()), options,
+                      selection);
 }
 
 Input open_dataset(const bw::Dataset& dataset, const bw::ModelOptions& options,

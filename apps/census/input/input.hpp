@@ -1,5 +1,7 @@
 #pragma once
 
+#include <blockwork/detail/named_file.hpp>
+
 #include "census/input/source.hpp"
 
 namespace census {
@@ -20,7 +22,8 @@ enum class Headers : std::uint8_t { all, few };
 // NetCDF files or Zarr stores, by the rules of census.md and grids.md. Reads no velocities.
 // Throws bw::BadInput, with the reason and the remedy.
 Input open_input(const std::vector<std::string>& paths, const bw::ModelOptions& options,
-                 Headers headers = Headers::all, const bw::Selection& selection = {});
+                 Headers headers = Headers::all, const bw::Selection& selection = {},
+                 bw::detail::Urls urls = bw::detail::Urls::patterns);
 Input open_dataset(const bw::Dataset& dataset, const bw::ModelOptions& options,
                    const bw::Selection& selection);
 

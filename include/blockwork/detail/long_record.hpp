@@ -2,14 +2,15 @@
 
 // Opens thousands of files by one listing and a few headers. Link with Blockwork::io.
 
+#include <blockwork/detail/named_file.hpp>
 #include <blockwork/io/dataset.hpp>
 
 namespace bw::detail {
 
-// As Dataset's constructor, but where a sample shows files of one kind at a steady pace, those in
+// As open_paths, but where a sample shows files of one kind at a steady pace, those in
 // between are one DataFile, and each is verified when it is first read. The result is certain only
 // once a cell of every file has been read, so a job on it needs a SecondPlan.
-Dataset open_long_record(const std::vector<std::string>& paths_or_patterns,
+Dataset open_long_record(const std::vector<std::string>& paths, Urls urls,
                          OutsideValidRange outside);
 
 // Whether it stands for files that have not been inspected.

@@ -102,15 +102,26 @@ std::vector<ListedFile> matches_of(const std::string& url, std::size_t from, boo
   std::erase_if(names, [&](const std::string& name) {
     return !matches(pattern, name) && (objects::is_s3(url) || !matches(pattern, unescaped(name)));
   });
+  const auto matches_at = [&](const std::string& name) {
+    const std::string known = folder + name;
+    return end == url.size() ? std::vector{listed.file_at(known)}
+                             : matches_of(known + url.substr(end), known.size(),
+                                          listed.linked_as_folders.contains(name));
+  };
   std::vector<std::vector<ListedFile>> found(names.size());
-  in_parallel(names.size(), end == url.size() ? 1 : max_threads, [&](std::size_t i) {
-    const std::string known = folder + names[i];
-    found[i] = end == url.size() ? std::vector{listed.file_at(known)}
-                                 : matches_of(known + url.substr(end), known.size(),
-                                              listed.linked_as_folders.contains(names[i]));
-  });
+  in_parallel(names.size(), end == url.size() ? 1 : max_threads,
+              [&](std::size_t i) { found[i] = matches_at(names[i]); });
   std::vector<ListedFile> all;
   for (std::vector<ListedFile>& some : found) std::ranges::move(some, std::back_inserter(all));
+  // The pattern `run[1]` matches `run1`, and not the name `run[1]`, which may be what was meant.
+  const auto is_passed_over = [&](const std::string& name) {
+    return (objects::is_s3(url) ? name : unescaped(name)) == pattern &&
+           !std::ranges::binary_search(names, name) && !matches_at(name).empty();
+  };
+  if (!all.empty() && std::ranges::any_of(listed.all, is_passed_over)) {
+    refuse(url, pattern + " is a name there, but as a pattern it leads to " + all.front().path +
+                    "; for the name, write each [ as [[], or else give the matches");
+  }
   return all;
 }
 
@@ -135,7 +146,7 @@ std::vector<std::string> names_beneath(const std::string& folder, const std::str
   return {names.begin(), names.end()};
 }
 
-std::vector<ListedFile> expand_patterns(const std::vector<std::string>& paths) {
+std::vector<ListedFile> files_at(const std::vector<std::string>& paths, detail::Urls urls) {
   std::vector<ListedFile> all;
   std::map<std::string, std::string> signed_by_name;
   for (const std::string& given : paths) {
@@ -143,7 +154,7 @@ std::vector<ListedFile> expand_patterns(const std::vector<std::string>& paths) {
     if (path != given && signed_by_name.emplace(path, given).first->second != given) {
       refuse(path, "is given with two signatures; if they are two files, download them");
     }
-    if (!objects::is_url(path) || first_wildcard(path, 0) == none) {
+    if (urls == detail::Urls::names || !objects::is_url(path) || first_wildcard(path, 0) == none) {
       all.push_back({path});
       continue;
     }
@@ -164,6 +175,7 @@ std::vector<ListedFile> expand_patterns(const std::vector<std::string>& paths) {
 
 std::vector<std::string> bw::expand_urls(const std::vector<std::string>& paths) {
   std::vector<std::string> all;
-  for (io::ListedFile& file : io::expand_patterns(paths)) all.push_back(std::move(file.path));
+  for (io::ListedFile& file : io::files_at(paths, detail::Urls::patterns))
+    all.push_back(std::move(file.path));
   return all;
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <blockwork/detail/named_file.hpp>
 #include <blockwork/input.hpp>
 #include <string>
 #include <vector>
@@ -15,8 +16,8 @@ struct ListedFile {
   bool is_known() const { return stamp.bytes >= 0; }
 };
 
-// As expand_urls.
-std::vector<ListedFile> expand_patterns(const std::vector<std::string>& paths);
+// As expand_urls. Names only lose their signatures.
+std::vector<ListedFile> files_at(const std::vector<std::string>& paths, detail::Urls urls);
 
 // The names directly beneath a URL that ends in a slash, without a slash at their own ends. A web
 // server tells them only if it has a page of links there.

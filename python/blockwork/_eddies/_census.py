@@ -101,7 +101,7 @@ def _input_of(files: Any, own: dict[str, Any]) -> _census_input.CensusInput:
     files = files if isinstance(files, (str, os.PathLike)) else list(files)
     if isinstance(files, list) and any(hasattr(one, "dims") for one in files):
         raise BadInput("the census takes a list of paths, or one Dataset: join them with xr.merge, or give the paths")
-    return _census_input.CensusInput(expanded_paths(files))
+    return _census_input.CensusInput(expanded_paths(files, in_lists_too=True))
 
 
 def _run(source: _census_input.CensusInput, own: dict[str, Any], options: dict[str, Any],

@@ -241,7 +241,7 @@ def _refuse_mixed_units(dataset: Any, field: Any) -> None:
     if len(paths := _unread_files(dataset, field.name)) < 2:
         return
     with contextlib.suppress(BadInput):  # the engine cannot read them
-        files = _datasets.Dataset(paths)
+        files = _datasets.Dataset(_datasets.Names(paths))
         for number, path in enumerate(files.paths):
             with contextlib.suppress(BadInput):  # it has other variables
                 if unit := _engine.parse_unit(str(files.in_file(field.name, number).attrs.get("units", ""))):
@@ -260,7 +260,7 @@ def _unmasked_land(dataset: Any, field: Any) -> Iterator[tuple[str, Any, float]]
         for name in (name for name in names if file.variables[name].ndim >= 2):
             plane = file[name][first := (0,) * (file[name].ndim - 2)]
             with contextlib.suppress(BadInput):  # the engine cannot read it
-                stored = _datasets.open(path, name, apply_valid_range=True)
+                stored = _datasets.open(_datasets.Names([path]), name, apply_valid_range=True)
                 is_land = np.isnan(stored[first].values) & np.isfinite(plane.values)
                 if is_land.any():
                     yield path, plane.copy(data=is_land), plane.values[is_land][0]

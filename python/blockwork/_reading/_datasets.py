@@ -250,13 +250,31 @@ def _whole(raw: Any, choices: tuple = ()) -> Variable:
     return Variable(raw, [] if dims == [""] else dims, selections=choices)
 
 
-def expanded_paths(paths: Paths) -> list[str]:
-    """A lone string may be a pattern, and so may any URL."""
-    paths = os.path.expanduser(paths) if isinstance(paths, str) else paths
-    if isinstance(paths, str) and glob.has_magic(paths) and not _identity.is_url(paths) and not os.path.exists(paths):
-        paths = _engine.expand_arguments([os.path.join(".", paths)])  # so that a leading @ names no list
-    listed = [paths] if isinstance(paths, (str, os.PathLike)) else paths
-    expanded: list[str] = _engine.expand_urls(list(map(_identity.absolute, listed)))
+class Names(list[str]):
+    """Paths that are no patterns, whatever letters they have. The matches of a pattern are such."""
+
+
+def _local_matches(path: str | os.PathLike) -> list[str]:
+    """Only what was given can be a pattern, and not the name of the working or the home directory."""
+    given = os.fspath(path)
+    if _identity.is_url(given) or not glob.has_magic(given) or os.path.exists(os.path.expanduser(given)):
+        return [given]
+    first, slash, rest = given.partition("/")
+    if (home := os.path.expanduser(first)) != first:
+        given = glob.escape(home) + slash + rest
+    matches: list[str] = _engine.expand_arguments([os.path.join(".", given)])  # so that a leading @ names no list
+    return matches
+
+
+def expanded_paths(paths: Paths, *, in_lists_too: bool = False) -> list[str]:
+    """A lone string may be a pattern, and so may any URL. The engine takes what this returns for names."""
+    if isinstance(paths, Names):
+        expanded = list(map(_identity.absolute, paths))
+    else:
+        listed = [paths] if isinstance(paths, (str, os.PathLike)) else paths
+        if in_lists_too or isinstance(paths, str):
+            listed = [match for path in listed for match in _local_matches(path)]
+        expanded = _engine.expand_urls(list(map(_identity.absolute, listed)))
     _ahead.refuse(expanded)
     return expanded
 

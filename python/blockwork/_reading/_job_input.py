@@ -92,7 +92,7 @@ class JobInput(contextlib.AbstractContextManager):
         own = [source._raw.rereadable() for source in declared if isinstance(source, (Variable, Dataset))]
         paths = files_to_watch(declared, without=stored)
         urls = list(filter(_identity.is_url, paths))
-        at_urls = [_engine.Dataset(urls).rereadable()] if urls else []
+        at_urls = [_engine.Dataset(_engine.expand_urls(urls)).rereadable()] if urls else []
         paths = [path for path in paths if not _identity.is_url(path)]
         others = [one for one in arrays if not any(one is given for given in declared)]
         more_paths = sorted(set(files_to_watch(others, without=stored)).difference(paths))

@@ -10,7 +10,7 @@ import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
 from .. import _engine
-from ._datasets import Dataset, Paths, expanded_paths, open_in_engine
+from ._datasets import Dataset, Names, Paths, open_in_engine
 from .._launching._recipes import remade
 from .._errors import BadInput, warn
 from .._fingerprint._identity import checksum
@@ -226,9 +226,9 @@ class ModelGrid:
                  ignore_valid_range: bool = False, apply_valid_range: bool = False) -> None:
         if hasattr(paths, "dims"):
             raise BadInput("a ModelGrid takes the paths of files, and not what xarray has opened")
-        self.paths: list[str] = expanded_paths(paths)
         of_ranges = dict(ignore_valid_range=ignore_valid_range, apply_valid_range=apply_valid_range)
-        files = Dataset(self.paths, **of_ranges)
+        files = Dataset(paths, **of_ranges)
+        self.paths: list[str] = list(files.paths)
         options = dict(u=u, v=v, x=x, y=y, stagger=stagger, components=components, leading=leading, units=units,
                        mask=mask, zero_is_land=zero_is_land, land_is_marked=land_is_marked, ignore_dates=ignore_dates,
                        **of_ranges)
@@ -282,4 +282,4 @@ class ModelGrid:
 
 
 def _curvilinear_of(paths: list[str], options: dict[str, Any]) -> CurvilinearGrid | None:
-    return ModelGrid(paths, **options).curvilinear
+    return ModelGrid(Names(paths), **options).curvilinear

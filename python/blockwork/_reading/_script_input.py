@@ -28,7 +28,7 @@ class ScriptInput:
         urls = list(filter(_identity.is_url, paths))
         self._declared = _engine.Rereadable([], [
             _engine.Rereadable.as_of_now([path for path in paths if path not in urls]),
-            *([_engine.Dataset(urls).rereadable()] if urls else [])])
+            *([_engine.Dataset(_engine.expand_urls(urls)).rereadable()] if urls else [])])
         self.reader, self.lock = Input(), threading.Lock()
         self._files, as_given = self.reader.files, [dataset[name] for name in names]
         self._files.inspect(as_given)
