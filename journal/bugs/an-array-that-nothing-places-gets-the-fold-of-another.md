@@ -8,7 +8,7 @@ Group: library. Kind: wrong answer. Rank: 3. State: fixed.
 
 **Cause.** A `like` that was no variable of the grid's shape was passed over. So were the variables without 2-D coordinates, although their dimensions showed that they lay on other points.
 
-**Fix.** Such a `like` is refused. A variable without coordinates must have the dimensions of those that show the fold, as in `map_overlap`. That holds for a variable that `Job.label` is given too, but [not for an array in the state](label-by-name-takes-the-fold-of-another-variable.md).
+**Fix.** Such a `like` is refused. A variable without coordinates must have the dimensions of those that show the fold, as in `map_overlap`. That holds for a variable that `Job.label` is given too, and [since a later fix for an array in the state](label-by-name-takes-the-fold-of-another-variable.md).
 
 **Test.** `test_folds_and_maps.py::test_an_array_whose_points_nothing_places_does_not_get_the_fold_of_another`.
 

@@ -180,16 +180,38 @@ def test_an_array_whose_points_nothing_places_does_not_get_the_fold_of_another(n
         job.swap_ghosts("t", fold="scalar", like=like)
 
 
-@pytest.mark.known_issue("label-by-name-takes-the-fold-of-another-variable")
 def test_nor_does_one_that_label_is_given_by_its_name():
     t, u = arctic("mom")[0], arctic("mom", "u")[0].rename(x="xq").reset_coords(drop=True)
     job = bw.Job.like(t, ghost=1, periodic="x")
     job.load(lambda block: dict(t=block.read(t), u=block.read(u)))
-    try:
-        job.label("u", above=0)
-    except bw.BadInput:
-        return
-    raise AssertionError("u was given the fold of t")
+    for like, message in (None, "nothing tells where.*like=t"), (u, "nothing tells where"), ("t", "must be a variable"):
+        with pytest.raises(bw.BadInput, match=message):
+            job.label("u", above=0, **{} if like is None else dict(like=like))
+    with pytest.raises(bw.BadInput, match="leave `like` out"):
+        job.label(u, above=0, like=t)
+
+
+def test_each_array_of_a_state_is_labelled_on_the_points_that_like_names():
+    fields = {name: arctic("mom", name)[0] for name in "tuv"}
+    cells = np.zeros((ROWS, COLUMNS))
+    cells[-2:] = np.random.default_rng(0).random((2, COLUMNS)) < .4
+    job = bw.Job.like(fields["t"], **AROUND)
+    job.load(lambda block: {name: 0 * block.read(one) + cells[block.bounds] for name, one in fields.items()})
+    answers = {name: job.label(name, above=0, like=one) for name, one in fields.items()}
+    result = job.run()
+    for name, one in fields.items():
+        assert result.get(answers[name]).equals(bw.label(one.copy(data=cells), above=0, **AROUND))
+    assert len({tuple(result.get(one).cells) for one in answers.values()}) == 3
+
+
+def test_a_state_that_is_as_it_was_loaded_lies_on_the_points_of_its_variable():
+    t, u = arctic("mom")[0], arctic("mom", "u")[0].rename(x="xq").reset_coords(drop=True)
+    (job := bw.Job.like(t, periodic="x")).load(u)
+    with pytest.raises(bw.BadInput, match="nothing tells where"):
+        job.label(above=0)
+    (job := bw.Job.like(u, periodic="xq", processes=1)).load(t)
+    regions = job.label(above=3)
+    assert job.run().get(regions).cells.tolist() == bw.label(t, above=3, **AROUND).cells.tolist()
 
 
 def test_the_coordinates_of_a_block_go_on_too():

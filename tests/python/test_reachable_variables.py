@@ -11,8 +11,7 @@ from test_census_geometry import in_a_folder_of_its_own  # noqa: F401
 from test_folds_and_maps import arctic
 
 
-@pytest.mark.parametrize("is_alone", [True, pytest.param(False, marks=pytest.mark.known_issue(
-    "label-is-refused-for-the-other-points-of-a-file"))])
+@pytest.mark.parametrize("is_alone", [True, False])
 def test_t_is_labelled_although_its_file_has_u_and_v(is_alone):
     whole = xr.Dataset({name: arctic("pop", name).rename(lon=name + "lon", lat=name + "lat") for name in "tuv"})
     for name in "tuv":
@@ -21,10 +20,11 @@ def test_t_is_labelled_although_its_file_has_u_and_v(is_alone):
     t = (sea := bw.open("sea.nc"))["t"]
     job = bw.Job.like(t, periodic="x", processes=1)
     job.load((lambda block: block.read(t)) if is_alone else (lambda block: block.read(sea["t"])))
-    try:
-        job.label(above=0)
-    except bw.BadInput as error:
-        raise AssertionError(error) from error
+    if not is_alone:
+        with pytest.raises(bw.BadInput, match=r"different points.*label\(\.\.\., like=t\)"):
+            job.label(above=3)
+    regions = job.label(above=3, like=None if is_alone else t)
+    assert job.run().get(regions).equals(bw.label(t, above=3, periodic="x", processes=1))
 
 
 @pytest.mark.known_issue("a-list-of-days-loads-all-their-maps")

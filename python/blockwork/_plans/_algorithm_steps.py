@@ -7,7 +7,7 @@ from collections.abc import Callable, Hashable, Iterable, Iterator, Mapping, Seq
 from typing import Any
 
 from .._writing import _outputs
-from . import _particle_step, _persistence_step
+from . import _fold_swap, _particle_step, _persistence_step
 from ._block import Answer
 from .._reading._adjacency import Adjacency
 from .._reading._datasets import Dataset
@@ -38,6 +38,7 @@ class AlgorithmSteps:
     _field_paths: set[str]
     _source: Callable[..., Any]
     _check_may_write_field: Callable[..., None]
+    _state_as_loaded: Callable[..., list[Any]]
 
     def _adjacency(self, cells: Any) -> Adjacency:
         known = self.grid._dimensions
@@ -49,7 +50,8 @@ class AlgorithmSteps:
               connectivity: int = 1, min_cells: int = 1, measure: Mapping[str, Any] | None = None,
               track: int | Hashable | None = None, output: str | os.PathLike | None = None,
               receive_labels: Callable[..., Any] | None = None,
-              receive_regions: Callable[..., Any] | None = None, fold: str | None = None) -> Answer | None:
+              receive_regions: Callable[..., Any] | None = None, fold: str | None = None,
+              like: Any = None) -> Answer | None:
         """The steps of `bw.label`, which describes the other arguments, on this job's grid and seams.
 
         With windows, they stand inside `each_window`, and `track` is the windows' dimension.
@@ -61,6 +63,8 @@ class AlgorithmSteps:
                 block's cells, or -1. It may return a new state, as in `each`.
             receive_regions: `receive_regions(state, regions)` is given some rows of the DataFrame, and
                 may return a new state. Each region goes to one block, which need not be near it.
+            like: a variable on whose points an array of the state lies, as for `swap_ghosts`. A north fold needs it if
+                the job has variables on different points.
 
         Returns:
             What `Result.get` takes to give the whole DataFrame; in a loop, that of the last iteration.
@@ -80,6 +84,12 @@ class AlgorithmSteps:
         if self._plan.slides():
             raise BadInput("a job that slides cannot label: declare label inside `with job.each_window():`, "
                            "or call bw.label, which slides by itself")
+        if like is None:
+            located = next(iter(self._state_as_loaded()), None) if cells is None else cells
+        elif names_of(cells):
+            raise BadInput("`like` places an array of the state, but a variable has its own points: leave `like` out")
+        else:
+            located = _fold_swap.checked_like(self.grid, like)
         file = None
         if output is not None:
             self._check_may_write_field(output)
@@ -93,8 +103,8 @@ class AlgorithmSteps:
                          above=above, below=below, connectivity=connectivity, min_cells=min_cells,
                          track_axis=None if track is None else self.grid.axis_numbers([track])[0],
                          keep_labels=keep_labels, type_found=lambda: types_found[0],
-                         dated=[cells, *self.grid._dimensions.with_coordinates()], adjacency=self._adjacency(cells),
-                         fold=fold)
+                         dated=[cells, *self.grid._dimensions.with_coordinates()], adjacency=self._adjacency(located),
+                         fold=fold, remedy="name a variable on the points of these cells, as in label(..., like=t)")
         if keep_labels:
             step.use_labels(file, receive_labels)
         if output is not None:

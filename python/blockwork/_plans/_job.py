@@ -244,6 +244,10 @@ class Job(StatisticsSteps, OutputSteps, AlgorithmSteps, SlidingSteps):
         self._plan.read(lambda state, lent: new_or(state, call(lent, state)))
         return work
 
+    def _state_as_loaded(self) -> list[Any]:
+        """The array that `load` was given, unless a step may have changed the state since."""
+        return self._loaded * ([name for name, _ in self._calls if name not in _KEEP_THE_STATE] == ["load"])
+
     def swap_ghosts(self, *fields: _fields.Field, neighbors: Neighbors = "all", fold: Words = None,
                     like: Any = None) -> None:
         """One round that fills the ghost cells of arrays, in place, from the blocks that own them.
@@ -260,8 +264,7 @@ class Job(StatisticsSteps, OutputSteps, AlgorithmSteps, SlidingSteps):
             raise BadInput("the grid has no ghost cells to swap: give bw.Job(..., ghost=1)")
         finders = list(map(self._finder, fields))
         arrays_of = _ghosts.ghost_arrays(finders, self.grid)
-        is_as_loaded = not fields and [name for name, _ in self._calls if name not in _KEEP_THE_STATE] == ["load"]
-        loaded = self._loaded * is_as_loaded
+        loaded = [] if fields else self._state_as_loaded()
         adjacency = self._adjacency(next(iter(loaded), None) if like is None
                                     else _fold_swap.checked_like(self.grid, like))
         across = _fold_swap.needed(self.grid, adjacency, fields, fold, loaded)

@@ -73,13 +73,13 @@ class LabelStep:
     `cells` is what the analyst gave, and `source` and `measured` are the engine's sources.
     `type_found()` gives the type of the array that `source` last found in a state. Tracks end at the gaps in the times
     of the first of `dated` that has any. Nothing connects across the holes of `adjacency`, and regions go on
-    across its north fold unless `fold` is "edge".
+    across its north fold unless `fold` is "edge". `remedy` is that of `Adjacency.fold_on_grid`.
     """
 
     def __init__(self, job: Any, cells: Any, source: Any, measured: Mapping[str, Any], *, above: Any,
                  below: Any, connectivity: int, min_cells: int, track_axis: int | None, keep_labels: bool,
                  type_found: Callable[[], np.dtype] | None = None, dated: Sequence[Any] = (),
-                 adjacency: Adjacency, fold: str | None) -> None:
+                 adjacency: Adjacency, fold: str | None, remedy: str | None = None) -> None:
         if above is None and below is None:
             if not hasattr(cells, "dtype"):
                 raise BadInput("an array in the state needs `above` or `below`: for a mask, give above=0")
@@ -104,7 +104,8 @@ class LabelStep:
         breaks = adjacency.breaks(job.grid, but=None if track_axis is None else dims[track_axis])
         if track_axis is not None:
             breaks[track_axis] = gaps_along(dated, dims[track_axis], job.grid._dimensions._cells[track_axis])
-        across = None if is_edge(fold) else adjacency.fold_on_grid(job.grid, set(range(len(dims))) - {track_axis})
+        connected = set(range(len(dims))) - {track_axis}
+        across = None if is_edge(fold) else adjacency.fold_on_grid(job.grid, connected, remedy)
         if across and connectivity != 1 and any(length > 1 for axis, length in enumerate(job.grid._dimensions._cells)
                                                 if axis not in (across.y, across.x, track_axis)):
             raise BadInput("regions that also extend along a third dimension cross the north fold only with "

@@ -99,7 +99,8 @@ class Adjacency:
                 raise BadInput(f"{dim} has a hole before its cell {holes[0]}, and ghost cells would reach across it: "
                                f"{remedy}")
 
-    def fold_of(self, field: Any, periodic: Collection[Hashable], reaching: Collection[Hashable]) -> Fold | None:
+    def fold_of(self, field: Any, periodic: Collection[Hashable], reaching: Collection[Hashable],
+                remedy: str | None = None) -> Fold | None:
         """That at the end of one of the dimensions in `reaching`, on a grid whose rows are `periodic`.
 
         A field without maps has the fold of the others. Raises BadInput if it cannot be followed.
@@ -120,7 +121,7 @@ class Adjacency:
             if axis.role in (Role.x, Role.y, Role.unknown) and (
                     (fold.x not in dims and abs(axis.length - fold.columns) <= 1)
                     or (fold.y not in dims and abs(axis.length - fold.rows) <= 1 and dim in reaching)):
-                raise _points_are_unknown(dim)
+                raise _points_are_unknown(dim, remedy)
         return fold if fold.y in dims else None
 
     def _fold_on(self, plane: Plane, periodic: Collection[Hashable], reaching: Collection[Hashable]) -> Fold | None:
@@ -149,16 +150,18 @@ class Adjacency:
         if (fold := next(iter(folds), None)) is None:
             return None
         for one in [one for one in fields if one is self._own] or (fields if remedy else []):
-            if not self._planes_of(one) and self._fold_by_axes(grid, one, reaching) != fold:
-                raise _points_are_unknown(grid._dimensions._names_on_grid(one)[fold.y])
+            advice = None if one is self._own else remedy
+            if not self._planes_of(one) and self._fold_by_axes(grid, one, reaching, advice) != fold:
+                raise _points_are_unknown(grid._dimensions._names_on_grid(one)[fold.y], advice)
         return fold
 
-    def _fold_by_axes(self, grid: Any, located: Any, reaching: Collection[int]) -> Fold | None:
+    def _fold_by_axes(self, grid: Any, located: Any, reaching: Collection[int],
+                      remedy: str | None = None) -> Fold | None:
         known = grid._dimensions
         by_position = enumerate(known._names_on_grid(located) if known.spans(located) else ())
         axis_of = {dim: axis for axis, dim in by_position} | known.axis_of
         fold = self.fold_of(located, [dim for dim, axis in axis_of.items() if axis in grid._periodic_axes],
-                            [dim for dim, axis in axis_of.items() if axis in reaching])
+                            [dim for dim, axis in axis_of.items() if axis in reaching], remedy)
         return fold and dataclasses.replace(fold, y=axis_of[fold.y], x=axis_of[fold.x])
 
     def refuse_idle_words(self, words: Sequence[str | None], is_periodic: bool) -> None:
@@ -192,9 +195,10 @@ class Adjacency:
         return [fold and dataclasses.replace(fold, negates=word == "vector") for fold, word in zip(folds, words)]
 
 
-def _points_are_unknown(dim: Hashable) -> BadInput:
+def _points_are_unknown(dim: Hashable, remedy: str | None = None) -> BadInput:
+    others = f"{remedy}; or {AS_EDGE}" if remedy else AS_EDGE
     return BadInput(f"nothing tells where the points along {dim} lie on the north fold: assign their longitudes and "
-                    f"latitudes as coordinates; or {AS_EDGE}")
+                    f"latitudes as coordinates; or {others}")
 
 
 def _refuse_repeated_columns(plane: Plane, x: Hashable) -> None:
