@@ -79,3 +79,11 @@ def test_a_task_that_variables_share_runs_once(call, is_delayed):
     result = CALLS[call](xr.Dataset({"celsius": member, "kelvin": member + 273.15, "section": member[:, 7]}))
     xr.testing.assert_equal(result.kelvin, result.celsius + 273.15)
     xr.testing.assert_equal(result.section, result.celsius[:, 7])
+
+
+def test_an_anomaly_is_computed_although_a_step_of_its_climatology_gives_dicts():
+    pytest.importorskip("flox")
+    sst = xr.DataArray(np.random.default_rng(0).random((36, 20, 30)), dims=("time", "y", "x"), name="sst",
+                       coords={"time": xr.date_range("2020", periods=36, freq="MS")}).chunk(time=12)
+    anomaly = sst.groupby("time.month") - sst.groupby("time.month").mean()
+    xr.testing.assert_allclose(bw.compute(anomaly, processes=2), anomaly.compute())

@@ -78,6 +78,14 @@ def _joined(chunks: dict[tuple[int, ...], np.ndarray]) -> tuple[np.ndarray, Chun
     return np.asarray(chunks[first]) if len(chunks) == 1 else np.block(nested(())), lengths
 
 
+def _as_kept(chunk: Any) -> Any:
+    """What stands in a graph for a chunk that is computed already. An inner step of a reduction may declare an array,
+    and yet give a dict or a tuple. Dask would look for tasks in that, so it becomes a task that gives a copy."""
+    if isinstance(chunk, (dict, list, tuple)):
+        return (functools.partial(copy.deepcopy, chunk),)
+    return np.asanyarray(chunk)
+
+
 class _ForGetter:
     """Stands in a graph for an array that xarray has opened. A task may change its chunk, so it gets no shared one."""
 
@@ -371,7 +379,7 @@ class Translator:
                 with self._reading([types.SimpleNamespace(dask=self._graph.cull_layers([name]))]):
                     graph = dask.array.optimize(self._graph_for(name), keys)
                     chunks = repeated(functools.partial(dask.threaded.get, graph, keys, pool=pool))
-                self._computed[name] = dict(zip(keys, map(np.asanyarray, chunks)))
+                self._computed[name] = dict(zip(keys, map(_as_kept, chunks)))
 
     def _is_worth_computing(self, name: str) -> bool:
         layer, inputs = self._graph.layers[name], self._graph.dependencies[name]
@@ -413,6 +421,7 @@ class Translator:
     def _translate(self, name: str) -> Translation:
         layer, inputs = self._graph.layers[name], self._graph.dependencies[name]
         if name in self._computed:
+            require(all(isinstance(chunk, np.ndarray) for chunk in self._computed[name].values()))
             # Later steps may look at a mask, as `filled` does, so it is left to Dask.
             require(not any(map(np.ma.isMaskedArray, self._computed[name].values())))
             array, chunks = _joined({key[1:]: chunk for key, chunk in self._computed[name].items()})
