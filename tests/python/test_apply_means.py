@@ -84,3 +84,29 @@ def test_but_it_may_leave_out_whole_blocks():
 
     sst = xr.DataArray(np.arange(1200.), {"time": range(1200)})
     xr.testing.assert_allclose(bw.apply(mean, sst, combine="nanmean", blocks={"time": 4}, processes=2), mean(sst))
+
+
+def with_winter_ice():
+    season = 3 - 6 * np.cos(np.arange(49) / 49 * 2 * np.pi - .7)
+    sst = xr.DataArray(season[:, None] + np.random.default_rng(0).normal(0, .3, (49, 8)), dims=("time", "x"), name="s")
+    return sst.where(sst > -1.8)
+
+
+@pytest.mark.parametrize("count", [4, 13])
+@pytest.mark.parametrize("is_dataset", [False, True])
+def test_a_frequency_is_not_weighted_by_gaps_that_it_counts(is_dataset, count):
+    sst = with_winter_ice().to_dataset() if is_dataset else with_winter_ice()
+    arguments = dict(combine="nanmean", blocks={"time": count}, processes=2)
+    with pytest.raises(bw.BadInput, match="compare or fill before the call"):
+        bw.apply(lambda s: (s > 8).mean("time"), sst, **arguments)
+    xr.testing.assert_allclose(bw.apply(lambda s: s.mean("time"), sst > 8, **arguments), (sst > 8).mean("time"))
+
+
+@pytest.mark.parametrize("count", [4, 49])
+@pytest.mark.parametrize("mean", [lambda s: (s > 28).mean("time"), lambda s: s.mean().fillna(0),
+                                  lambda s: (s > 8).where(s.notnull()).mean("time")])
+def test_that_refuses_no_mean_which_skips_the_gaps_or_is_the_same_either_way(mean, count):
+    sst = with_winter_ice()
+    sst[:, 0] = np.arange(49) / 4
+    xr.testing.assert_allclose(bw.apply(mean, sst, whole="x", combine="nanmean", blocks={"time": count}, processes=2),
+                               mean(sst))

@@ -9,7 +9,8 @@ import numpy as np
 from .._errors import BadInput
 from .._writing._dataset_output import Box, Lengths
 from . import _depth_check
-from ._combining import Combination
+from ._combining import MAX_ROUNDING, Combination
+from ._counted_gaps import CountedGaps
 from ._dataset_call import is_real, slices_in
 from ._labelwise import without_absent
 from ._operands import LONE, Cutout
@@ -17,7 +18,6 @@ from ._result_layout import ResultLayout
 from ._returned_block import Returned, has_empty_bins
 from ._trial import BlockFunction, Trial
 
-_MAX_ROUNDING = 1e-5  # of the largest value. A mean of means in kelvin may be wrong by no more than 1e-4.
 _MERGED_LENGTH, _KEPT_LENGTH = 7, 32  # of the piece of a block on which `combine` is tested
 _BLOCKS_PER_MERGE_CHECK = 16  # that takes three calls, and xarray spends milliseconds on each
 
@@ -29,7 +29,7 @@ def _differ(ours: Returned, theirs: Returned, names: Sequence[Hashable], scales:
         if a.dtype.kind not in "fc" or a.shape != b.shape:
             if not a.equals(b):
                 return True
-        elif not np.allclose(a.values, b.values, rtol=0, equal_nan=True, atol=_MAX_ROUNDING * _depth_check.largest(
+        elif not np.allclose(a.values, b.values, rtol=0, equal_nan=True, atol=MAX_ROUNDING * _depth_check.largest(
                 *(one.variables[name].values for one in (ours, *scales)))):
             return True
     return False
@@ -92,6 +92,8 @@ class BlockChecks:
                 for dim in self._combined:
                     self._check_weights(box, dim, result)
                     self._check_mean_with_next(box, dim)
+                if self._combined:
+                    self._note_counted_gaps(box, result)
             elif long := [dim for dim in self._combined if len(box[dim]) > 1]:
                 place = sum(box[dim].start // self._lengths[dim] for dim in self._combined)
                 if place % _BLOCKS_PER_MERGE_CHECK == 0:
@@ -127,6 +129,19 @@ class BlockChecks:
         pair = {**box, dim: range(end - 1, end + 1)}
         cutout = self._cutout_with(self._operands.with_halo(pair))
         self._check_parts(cutout, pair, dim, {}, counts_nan=False)  # the merge of the blocks judges a NaN
+
+    def _note_counted_gaps(self, box: Box, mean: Returned) -> None:
+        """The parts of the block may refute that its gaps count, and so may the two layers at its end."""
+        gaps = CountedGaps(self._function, self._combination, mean, self._held, box)
+        for dim in self._combined if gaps.keys else ():
+            across = range(self._operands.sizes[dim])[box[dim].stop - 1:][:2]
+            for whole in ({**box, dim: along} for along in (box[dim], across) if len(along) > 1):
+                cutout = self._cutout_with(self._operands.with_halo(whole))
+                parts = [{**box, dim: along} for along in _unequal_parts(whole[dim])]
+                with contextlib.suppress(Exception), warnings.catch_warnings(action="ignore"):  # on a shape of no block
+                    gaps.compare(cutout, mean if whole == box else self._evaluate(cutout, whole),
+                                 [(part, self._evaluate(cutout, part)) for part in parts])
+        mean.with_gaps = gaps.means()
 
     def _may_count_twice(self, result: Returned, dim: Hashable) -> bool:
         """The sum of a Dataset has a variable that never had `dim`, which would count once for each block."""

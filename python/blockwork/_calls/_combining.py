@@ -12,11 +12,13 @@ import numpy as np
 from .._errors import BadInput
 from .._writing._dataset_output import Box
 from ._dataset_call import slices_in
+from ._depth_check import largest
 from ._labelwise import Merge, merged_by_label, with_other_labels, without_absent
-from ._operands import LONE, Cutout, Operands
+from ._operands import LONE, Cutout, Key, Operands
 from ._result_layout import ResultLayout
-from ._returned_block import NOTHING_IN_BINS, Returned, called
+from ._returned_block import NOTHING_IN_BINS, MeanWithGaps, Returned, called
 
+MAX_ROUNDING = 1e-5  # of the largest value. A mean of means in kelvin may be wrong by no more than 1e-4.
 _BOTH_INFINITIES = ("a sum has both infinities among its terms, and `combine` would take their NaN for a gap: "
                     "mask them with .where(np.isfinite), or give combine=operator.add")
 
@@ -33,14 +35,28 @@ def _sum(a: np.ndarray, b: np.ndarray) -> np.ndarray:
     return total
 
 
+def differences(a: np.ndarray, b: np.ndarray) -> np.ndarray:
+    """Where two means differ by more than rounding."""
+    return ~np.isclose(a, b, rtol=0, equal_nan=True, atol=MAX_ROUNDING * largest(a, b))
+
+
+def merged_means(*parts: tuple[np.ndarray, np.ndarray]) -> tuple[np.ndarray, np.ndarray]:
+    """Of two means with their weights. In doubles, until `Combination.finished`."""
+    weights = parts[0][1] + parts[1][1]
+    total = _sum(*(np.asarray(mean * own) for mean, own in parts))
+    return np.asarray(total / np.maximum(weights, 1)), weights
+
+
 def _mean(earlier: Returned, later: Returned) -> Returned:
-    """In doubles, until `Combination.finished`."""
-    variables, weights = dict(earlier.variables), {}
+    variables, weights, with_gaps = dict(earlier.variables), {}, {}
     for name in earlier.weights:
-        weights[name] = earlier.weights[name] + later.weights[name]
-        total = _sum(*(np.asarray(one.variables[name].values * one.weights[name]) for one in (earlier, later)))
-        variables[name] = variables[name].copy(data=np.asarray(total / np.maximum(weights[name], 1)))
-    return dataclasses.replace(earlier, variables=variables, weights=weights)
+        parts = [(one.variables[name].values, one.weights[name]) for one in (earlier, later)]
+        mean, weights[name] = merged_means(*parts)
+        variables[name] = variables[name].copy(data=mean)
+        if name in earlier.with_gaps or name in later.with_gaps:
+            a, b = (one.with_gaps.get(name) or MeanWithGaps(*part) for one, part in zip((earlier, later), parts))
+            with_gaps[name] = MeanWithGaps(*merged_means(a[:2], b[:2]), a.is_refuted or b.is_refuted)
+    return dataclasses.replace(earlier, variables=variables, weights=weights, with_gaps=with_gaps)
 
 
 _OPERATIONS: dict[str, Callable] = {"sum": _sum, "min": np.fmin, "max": np.fmax}
@@ -73,10 +89,19 @@ class Combination:
                     for one in cutout.arrays.values() if one.dtype.kind == "f"):
                 raise BadInput(_BOTH_INFINITIES)
             if self.how == "mean":
-                counts, cells = self._counts_of(name, returned, cutout, box)
-                # A function that makes something of no values has taken the absent cells for values.
-                returned.weights[name] = np.where(np.isnan(variable.values), 0.0, np.where(counts > 0, counts, cells))
+                returned.weights[name] = self.weights_of(name, returned, cutout, box)
         return returned
+
+    def weights_of(self, name: Hashable, returned: Returned, cutout: Cutout, box: Box) -> np.ndarray:
+        counts, cells = self._counts_of(name, returned, cutout, box)
+        # A function that makes something of no values has taken the absent cells for values.
+        return np.where(np.isnan(returned.variables[name].values), 0.0, np.where(counts > 0, counts, cells))
+
+    def keys_of(self, name: Hashable, box: Box) -> list[Key]:
+        """That of the variable with this name, or else those of all the fields."""
+        sources = self._operands.sources
+        return [key for key in sources if key[1] == name != LONE] or [
+            key for key, one in sources.items() if set(one.dims) <= set(box)]
 
     def leaves_out(self, part: Returned, cutout: Cutout, box: Box, whole: Returned) -> bool:
         """Whether `part`, the mean of `box`, makes nothing of some cells that count in the weight of `whole`."""
@@ -104,8 +129,7 @@ class Combination:
         if (mean := returned.variables[name]).dtype.kind not in "fc":
             raise BadInput(f'combine="mean" merges means, but {called(name)} holds {mean.dtype}')
         sources, free = self._operands.sources, self._layout.free
-        keys = [key for key in sources if key[1] == name != LONE] or [
-            key for key, one in sources.items() if set(one.dims) <= set(box)]
+        keys = self.keys_of(name, box)
         has_value = functools.reduce(operator.and_, (xarray.Variable(dims, cutout.arrays[key][slices_in(
             cutout.box, box, dims)]).notnull() for key in keys for dims in [sources[key].dims]))
         repeats = math.prod(len(box[dim]) for dim in free if dim not in (*has_value.dims, *mean.dims))
@@ -123,6 +147,11 @@ class Combination:
         if not part.variables:
             raise BadInput(f"{NOTHING_IN_BINS} in some blocks, nor in any that they are merged with: name in `whole` "
                            "the dimensions that the result keeps")
+        for name, other in part.with_gaps.items():
+            if not other.is_refuted and differences(other.mean, part.variables[name].values).any():
+                raise BadInput(f"the function may count the field's gaps in {called(name)}, as a comparison or fillna "
+                               "does, so it is unknown what each block counts for: compare or fill before the call, or "
+                               "combine a sum and a count")
         part = without_absent(part)
         return dataclasses.replace(part, variables=part.variables | {
             name: part.variables[name].astype(self._layout.trial.variables[name].dtype) for name in part.weights})

@@ -2,7 +2,7 @@
 
 import dataclasses
 from collections.abc import Hashable, Sequence
-from typing import Any
+from typing import Any, NamedTuple
 
 import numpy as np
 
@@ -20,6 +20,14 @@ def has_empty_bins(error: BaseException) -> bool:
     return isinstance(error, ValueError) and str(error).startswith(NOTHING_IN_BINS)
 
 
+class MeanWithGaps(NamedTuple):
+    """Of blocks in whose weights the gaps count: see `_counted_gaps`."""
+
+    mean: np.ndarray
+    weights: np.ndarray
+    is_refuted: bool = False
+
+
 @dataclasses.dataclass
 class Returned:
     """What the function has returned for one box."""
@@ -30,6 +38,7 @@ class Returned:
     name: Hashable = None  # of a DataArray
     weights: dict[Hashable, np.ndarray] = dataclasses.field(default_factory=dict)  # of each value in a mean
     absent: Variables = dataclasses.field(default_factory=dict)  # masks of the pairs of labels that no block has given
+    with_gaps: dict[Hashable, MeanWithGaps] = dataclasses.field(default_factory=dict)
 
     @staticmethod
     def of(returned: Any, who: str = "the function of apply") -> "Returned":
