@@ -27,7 +27,22 @@ def test_t_is_labelled_although_its_file_has_u_and_v(is_alone):
     assert job.run().get(regions).equals(bw.label(t, above=3, periodic="x", processes=1))
 
 
-@pytest.mark.known_issue("a-list-of-days-loads-all-their-maps")
+@pytest.mark.parametrize("chunks", [None, {}])
+def test_the_maps_of_every_file_are_compared(chunks):
+    for name, points in zip("abc", "ttv"):
+        arctic("mom", points).to_netcdf(f"{name}.nc")
+    a, b, c = (xr.open_dataarray(f"{name}.nc", chunks=chunks) for name in "abc")
+
+    def declare(*days):
+        job = bw.Job.like(a, ghost={"y": 1}, periodic="x")
+        job.load(lambda block: sum(block.read(day) for day in days))
+        job.swap_ghosts(fold="scalar")
+
+    declare(a, b, b.transpose(..., "x", "y"))
+    with pytest.raises(bw.BadInput, match="lie on different points"):
+        declare(a, b, c)
+
+
 def test_a_step_does_not_hold_the_maps_of_every_day():
     (j, i), dims = np.mgrid[:360, :720], ("y", "x")
     xr.Dataset(dict(sst=(dims, np.ones(j.shape, "f4"))), dict(

@@ -9,7 +9,7 @@ from ._description import Axis, Role, describe
 from ._dimensions import names_of
 from .._errors import BadInput
 from ._north_fold import AS_EDGE, FOR_EACH, Fold, Words, is_edge, is_stated_scalar, sign_is_unknown, words_for
-from ._planes import Plane, planes_of
+from ._planes import Plane, planes_of, read_without_keeping
 
 _DROP_OTHERS = "call .reset_coords(drop=True) on those that are not on the points of this step's cells"
 
@@ -143,7 +143,8 @@ class Adjacency:
         Fields without maps count too, if the step has a `remedy` other than to drop maps.
         """
         fields = [self._own] if self._planes_of(self._own) else self._fields
-        located = filter(self._planes_of, fields if grid._periodic_axes else ())
+        located = list(filter(self._planes_of, fields if grid._periodic_axes else ()))
+        read_without_keeping(self._planes[1:] if len(located) > 1 else [])
         if len(folds := {self._fold_by_axes(grid, one, reaching) for one in located}) > 1:
             raise BadInput("the job's variables lie on different points, as u and v of a C-grid do, and those cross "
                            f"the north fold differently: {remedy or _DROP_OTHERS}; or {AS_EDGE}")

@@ -1,7 +1,8 @@
 """Asks the engine how a field's 2-D longitudes and latitudes lie: see include/blockwork/io/map_layout.hpp."""
 
+import functools
 import math
-from collections.abc import Hashable
+from collections.abc import Callable, Hashable, Sequence
 from typing import Any
 
 import numpy as np
@@ -10,6 +11,7 @@ from .. import _engine
 from ._datasets import Variable
 from ._description import header_of, times_of
 from ._retries import repeated
+from ._xarray import Files
 
 _MAX_HELD_CELLS = 1 << 24  # of a map that is read at once. A larger one is read a line at a time.
 
@@ -28,6 +30,7 @@ class Plane:
         self.identity = identity
         """Equal for the planes of two fields that share their maps."""
         self.sizes: dict[Hashable, int] = dict(maps[0].sizes)
+        self._files: Callable[[], Files] | None = None  # see `read_without_keeping`
         self._layouts: dict[Hashable, Any] = {}
 
     def other_than(self, dim: Hashable) -> Hashable:
@@ -39,8 +42,13 @@ class Plane:
             self._layouts[x] = self._read_layout(self.other_than(x), x)
         return self._layouts[x]
 
+    def _read_whole(self, one: Any) -> np.ndarray:
+        if self._files and not isinstance(one, Variable) and (view := self._files().selections_in(one)[0]):
+            return view.read([0] * one.ndim, one.shape)
+        return _values_of(one)
+
     def _read_layout(self, y: Hashable, x: Hashable) -> Any:
-        held = list(map(_values_of, self._maps)) if math.prod(self.sizes.values()) <= _MAX_HELD_CELLS else None
+        held = list(map(self._read_whole, self._maps)) if math.prod(self.sizes.values()) <= _MAX_HELD_CELLS else None
 
         def part_of(number: int, box: dict[Hashable, slice]) -> np.ndarray:
             whole = self._maps[number]
@@ -50,6 +58,13 @@ class Plane:
 
         return _engine.layout_of_maps(self.sizes[y], self.sizes[x], lambda south, north, west, east: [
             part_of(number, {y: slice(south, north), x: slice(west, east)}) for number in (0, 1)])
+
+
+def read_without_keeping(planes: Sequence[Plane]) -> None:
+    """Lets the engine read their maps. Read through xarray, those would stay in HDF5's cache for each open file."""
+    files = functools.cache(functools.partial(Files.of_local_netcdf, [one for plane in planes for one in plane._maps]))
+    for plane in planes:
+        plane._files = files
 
 
 def planes_of(field: Any) -> list[Plane]:

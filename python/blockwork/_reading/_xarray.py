@@ -25,7 +25,7 @@ from ._dask import ComputedByDask, Translator
 from .._errors import BadInput
 from .._fingerprint._identity import is_url, normalised, paths_of_leaf, stacks_under
 from ._lazy import NOT_RECOGNISED, LazyArray, Picked, View, is_stored, require
-from ._replaced import OPEN_AGAIN, ReplacementCheck, refuse_replaced_by_xarray
+from ._replaced import OPEN_AGAIN, ReplacementCheck, is_held_open, refuse_replaced_by_xarray
 from ._retries import repeated
 from ._stamps import Coordinate, name_if_remote, unwrapped, without_secrets
 from ._watching import Watch
@@ -222,6 +222,19 @@ class Files:
         translator = Translator(data, self._view_of_stack, {}, self.reading)
         whole = translator.selection(data.name)
         return whole if is_stored(whole) else None, translator.slices()
+
+    @classmethod
+    def of_local_netcdf(cls, variables: Iterable[Any]) -> "Files":
+        """For `selections_in`. Unlike `inspect`, it reads no cells, and leaves out a file that may be replaced."""
+        files, check, paths, doubted = cls(), ReplacementCheck(), set(), set()
+        for *_, leaf in (stack for one in variables for data in _data_of(one) for stack in stacks_under(data)):
+            with contextlib.suppress(BadInput, OSError, *NOT_RECOGNISED):
+                path, name = _array_in_file(leaf)
+                require(name and not is_url(path) and not _versions.untested())
+                (doubted if is_held_open(leaf) and check.holds_another_file(leaf, path, None) else paths).add(path)
+        with contextlib.suppress(BadInput, *NOT_RECOGNISED):
+            files._files.update(zip(kept := sorted(paths - doubted), _engine.Dataset(kept).files()))
+        return files
 
     def _path_if_replaced(self, variable: Any, stack: list[Any], check: Callable[[], ReplacementCheck]) -> str | None:
         def is_replaced() -> bool:
