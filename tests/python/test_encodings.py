@@ -284,16 +284,30 @@ def test_a_missing_date_in_a_table_is_missing_for_every_reader(path):
     check_file(path, {"a": dates})
 
 
-@pytest.mark.known_issue("hdf5-crashes-if-a-file-with-text-is-opened-twice")
-def test_a_file_with_text_can_be_opened_beside_its_lazy_result():
+BESIDE_A_RESULT = """
+result = bw.compute(field, "out.nc", processes=1)
+for _ in range(30):
+    xr.open_dataset("out.nc").close()
+assert result.equals(field) and bw.compute(result + 1, processes=1).equals(field + 1)"""
+BESIDE_AN_APPEND = """
+field = field.expand_dims(time=[0])
+bw.compute(field, "out.nc", append_dim="time", processes=1)
+gc.collect()
+record = xr.open_dataset("out.nc")
+for _ in range(4):
+    bw.compute(field, "out.nc", append_dim="time", processes=1)
+    gc.collect()"""
+
+
+@pytest.mark.parametrize("script, cells", [
+    (BESIDE_A_RESULT, 1), (BESIDE_AN_APPEND, 1), pytest.param(BESIDE_A_RESULT, 3 << 20, marks=pytest.mark.known_issue(
+        "hdf5-crashes-if-a-file-with-text-is-opened-twice"))], ids=["result", "append", "large"])
+def test_a_file_with_text_can_be_opened_beside_its_lazy_result(script, cells):
     """The setting makes the C library overwrite what is freed, so that HDF5's use of it fails every time."""
-    code = """if True:
-        import blockwork as bw, xarray as xr
-        field = xr.DataArray([1., 2], {"season": ["DJF", "JJA"], "member": "r1"}, "season")
-        result = bw.compute(field, "out.nc", processes=1)
-        for _ in range(30):
-            xr.load_dataset("out.nc")
-    """
+    code = f"""
+import gc, blockwork as bw, numpy as np, xarray as xr
+field = xr.DataArray(np.random.random((2, {cells})), dict(season=["DJF", "JJA"], member="r1"), ("season", "x"))
+{script}"""
     assert subprocess.run(["prlimit", "--core=0", sys.executable, "-c", code], capture_output=True,
                           env=os.environ | {"MALLOC_PERTURB_": "165"}).returncode == 0
 

@@ -68,13 +68,19 @@ def _is_netcdf(path: str) -> bool:
     return False
 
 
+def new_lock() -> Any:
+    """It excludes the same threads as xarray's default lock for NetCDF does."""
+    from xarray.backends.locks import HDF5_LOCK, NETCDFC_LOCK, combine_locks
+
+    return combine_locks([NETCDFC_LOCK, HDF5_LOCK])
+
+
 def open_afresh(path: str, **options: Any) -> Any:
     """The Dataset in the file that has this name now. xarray shares open files only under its default lock."""
     import xarray
-    from xarray.backends.locks import HDF5_LOCK, NETCDFC_LOCK, combine_locks
 
     if _is_netcdf(path):
-        options["lock"] = combine_locks([NETCDFC_LOCK, HDF5_LOCK])
+        options["lock"] = new_lock()
     return xarray.open_dataset(path, **options)
 
 
@@ -169,6 +175,8 @@ class ReplacementCheck:
 
         `stored` is None if the engine cannot read the variable, and then it is enough that it holds both.
         """
+        if is_replaced := getattr(leaf.datastore._manager._opener, "is_replaced", None):  # it holds a copy of a result
+            return bool(is_replaced())
         about = os.stat(path)
         if (about.st_dev, about.st_ino) not in self._inodes:
             return True

@@ -9,18 +9,20 @@ import shutil
 import tempfile
 import weakref
 from collections.abc import Callable, Iterator
+from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
 from .. import _engine
 from .._fingerprint import _identity
 from .._errors import JobFailed
 from ._output_version import replaced, version_of
-from .._reading._replaced import open_afresh
+from .._reading._replaced import new_lock, open_afresh
 
 if TYPE_CHECKING:
     import xarray
 
 _STEP_BYTES = 64 << 20
+_MAX_COPIED_BYTES = 32 << 20
 
 # All results from one file share a handle. If the file has strings, HDF5 may crash once one of two is closed.
 _managers: "weakref.WeakValueDictionary[tuple, Any]" = weakref.WeakValueDictionary()
@@ -43,11 +45,47 @@ class _Reopener:
         return file
 
 
+class _CopyOpener(_Reopener):
+    """Opens a copy of the file in memory. HDF5 shares a variable among all handles to one file, and may crash on one of
+    strings once any of those is closed. A copy shares nothing with the script's own handles."""
+
+    def __init__(self, path: str, version: Any) -> None:
+        super().__init__(_open_copy, path, version)
+
+    def is_replaced(self) -> bool:
+        return bool(version_of(self._path) != self._version)
+
+
+def _open_copy(path: str, mode: str = "r") -> Any:
+    import netCDF4
+
+    return netCDF4.Dataset(path, mode, memory=Path(path).read_bytes())
+
+
+def _manager_of_copy(path: str, version: Any) -> Any:
+    """None unless the file is small, and has strings."""
+    from xarray.backends import CachingFileManager, NetCDF4DataStore
+
+    lock, has_strings = new_lock(), False
+    with contextlib.suppress(ImportError, OSError):  # xarray may have another engine, or else it says what is wrong
+        if os.path.getsize(path) <= _MAX_COPIED_BYTES:
+            with lock, _open_copy(path) as file:
+                has_strings = any(one.dtype is str for one in file.variables.values())
+    if not has_strings:
+        return None
+    manager: Any = CachingFileManager(_CopyOpener(path, version), _identity.normalised(path), mode="r", lock=lock)
+    manager.new_store = functools.partial(NetCDF4DataStore, mode="r", lock=lock)
+    _managers[path, version] = manager
+    return manager
+
+
 def _open_file(path: str, **options: Any) -> "xarray.Dataset":
     import xarray
 
-    if (manager := _managers.get((path, version := version_of(path)))) is not None:
-        return xarray.open_dataset(manager.new_store(manager), **options)
+    if manager := _managers.get((path, version := version_of(path))) or _manager_of_copy(path, version):
+        dataset = xarray.open_dataset(manager.new_store(manager), **options)
+        dataset.encoding["source"] = manager._args[0]
+        return dataset
     dataset = open_afresh(path, **options)
     manager = (store := dataset._close.__self__)._manager
     manager.new_store = functools.partial(type(store), mode="r", lock=store.lock)
