@@ -8,7 +8,7 @@ Group: input. Kind: broken promise. Rank: 3. State: open.
 
 **Cause.** Such an array is the same object whether or not a forecast has replaced its store since the opening, and xarray keeps no time of that.
 
-**Attempts.** We built the other rule, which refuses only labels that contradict the files. It accepts these, but [gave new cells under old dates](../declared-input.md#more-evidence-of-an-opening) in twelve of our cases, and a wrong answer is worse. Only a hook in xarray could tell the two apart.
+**Attempts.** We built the other rule, which refuses only labels that contradict the files. It accepts these, but [gave new cells under old dates](../declared-input.md#more-evidence-of-an-opening) in twelve of our cases, and a wrong answer is worse. Dates that were floored or shifted in place are those that an earlier forecast could have had, so to accept them would bring back both wrong answers named above. Dask's name for the array could prove some local openings, but [only 1 of 8 usual ones](a-replaced-store-passes-if-nothing-remembers-its-dates.md), and none by URL. Only a hook in xarray could tell the two apart.
 
 **Test.** `test_moved_coordinates.py::test_nor_does_a_new_store`, which is expected to fail.
 
