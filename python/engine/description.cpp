@@ -78,7 +78,7 @@ void bind_description(nb::module_& module) {
       .def_ro("scale", &bw::Unit::scale)
       .def_ro("metres", &bw::Unit::metres)
       .def_ro("seconds", &bw::Unit::seconds);
-  module.def("parse_unit", &bw::parse_unit);
+  module.def("parse_unit", &bw::parse_unit).def("same_units", &bw::same_units);
 
   nb::class_<Header>(module, "Header")
       .def("__init__",

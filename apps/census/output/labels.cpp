@@ -1,6 +1,8 @@
 #include "census/output/labels.hpp"
 
 #include <blockwork/algorithms/connected_components.hpp>
+#include <blockwork/errors.hpp>
+#include <cmath>
 #include <future>
 #include <numeric>
 
@@ -58,6 +60,22 @@ void add_horizontal_coordinates(bw::FieldOutput& field, const Axes& axes) {
       "x", {"j", "i"}, type, [both] { return both.get()[0]; }, about_x);
 }
 
+// Its values at evenly spaced places, from the first to the last. A census needs none of them, so
+// there are none if they cannot be read.
+std::vector<double> samples_of(const std::optional<bw::Variable>& axis) try {
+  constexpr std::int64_t count = 16;
+  if (!axis) return {};
+  const bw::Array<double> all = axis->read<double>(axis->box());
+  std::vector<double> samples(count);
+  for (std::int64_t i = 0; i < count; ++i) {
+    samples[i] = all.values()[i * (axis->shape()[0] - 1) / (count - 1)];
+    if (!std::isfinite(samples[i])) return {};
+  }
+  return samples;
+} catch (const bw::BadInput&) {
+  return {};
+}
+
 // bw.open_labels finds the input's axes by these.
 bw::Attributes about_file(const Axes& axes) {
   bw::Attributes all = as_text({{"Conventions", "CF-1.9"}, {"source", "blockwork census"}});
@@ -68,6 +86,10 @@ bw::Attributes about_file(const Axes& axes) {
   }
   all["input_shape"] =
       bw::number_attribute<std::int64_t>({axes.input_shape[y_axis], axes.input_shape[x_axis]});
+  for (int axis = 0; const char* name : {"input_j_samples", "input_i_samples"}) {
+    const std::vector<double> samples = samples_of(axes.nominal_axes[axis++]);
+    if (!samples.empty()) all[name] = {bw::DataType::float64, "", samples};
+  }
   return all;
 }
 

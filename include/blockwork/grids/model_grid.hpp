@@ -132,6 +132,8 @@ struct ModelAxes {
   // As the files have them, before anything is left out. An axis that they lack has no name.
   std::vector<std::string> input_dimensions{};
   Coords input_shape{};
+  // With 2-D coordinates: the variables that are named as the dimensions y and x, if there are any.
+  std::array<std::optional<Variable>, 2> nominal_axes{};
 
   Coords shape() const;
   bool periodic() const { return curvilinear ? curvilinear->periodic() : x_is_closed; }  // in x

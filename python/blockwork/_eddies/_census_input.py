@@ -91,6 +91,9 @@ def input_for(dataset: Any, options: dict[str, Any], rereadable: Iterable[Any]) 
             _refuse_mixed_units(dataset, field)
             if not options.get("land_is_marked"):
                 _refuse_lost_land(dataset, field, description)
+        for name in options.get("measure") or ():
+            if script.reader.files.selections_in(dataset[name])[0]:  # so the script has converted nothing
+                _refuse_mixed_measure(dataset, name)
         _versions.warn_if_untested()
         description.chosen_coordinates = model.coordinate_names()
         time_axes = {name: model.dimensions(at)[0] for at, name in enumerate(model.field_names())}
@@ -235,20 +238,35 @@ def _refuse_other_directions(dataset: Any, u: Any, model: Any) -> None:
                            'too, give components="grid"')
 
 
-def _refuse_mixed_units(dataset: Any, field: Any) -> None:
-    """xarray joins files whatever their units, and keeps those of the first."""
-    paths_by_unit: dict[float, str] = {}
-    if len(paths := _unread_files(dataset, field.name)) < 2:
+def _units_in_files(dataset: Any, name: str) -> Iterator[tuple[str, str]]:
+    """With their paths, if a lazy variable reads several."""
+    if len(paths := _unread_files(dataset, name)) < 2:
         return
     with contextlib.suppress(BadInput):  # the engine cannot read them
         files = _datasets.Dataset(_datasets.Names(paths))
         for number, path in enumerate(files.paths):
             with contextlib.suppress(BadInput):  # it has other variables
-                if unit := _engine.parse_unit(str(files.in_file(field.name, number).attrs.get("units", ""))):
-                    paths_by_unit.setdefault(unit.scale, path)
+                yield path, str(files.in_file(name, number).attrs.get("units", ""))
+
+
+def _refuse_mixed_units(dataset: Any, field: Any) -> None:
+    """xarray joins files whatever their units, and keeps those of the first."""
+    paths_by_unit: dict[float, str] = {}
+    for path, units in _units_in_files(dataset, field.name):
+        if unit := _engine.parse_unit(units):
+            paths_by_unit.setdefault(unit.scale, path)
     if len(paths_by_unit) > 1:
         raise BadInput(f"{field.name} has other units in {' than in '.join(list(paths_by_unit.values())[:2])}. Convert "
                        "one of the files; or if you have converted it in the script, call .load() first")
+
+
+def _refuse_mixed_measure(dataset: Any, name: str) -> None:
+    """As `_refuse_mixed_units`, for a variable of any quantity."""
+    known = [(path, units) for path, units in _units_in_files(dataset, name) if units.strip()]
+    for path, units in known[1:]:
+        if not _engine.same_units(units.strip(), known[0][1].strip()):
+            raise BadInput(f"{name} has other units in {known[0][0]} than in {path}. Convert one of the files; or if "
+                           "they mean the same, call .load() first")
 
 
 def _unmasked_land(dataset: Any, field: Any) -> Iterator[tuple[str, Any, float]]:

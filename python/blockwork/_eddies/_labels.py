@@ -1,15 +1,17 @@
 """The labels of a census, on the dimensions and coordinates of its input."""
 
+import contextlib
 import os
 from collections.abc import Hashable
 from typing import TYPE_CHECKING, Any
 
 import numpy as np
 
+from .. import _engine
 from .._calls._library import as_dask
 from .._errors import BadInput
 from .._reading import _ahead
-from .._reading._description import Role, describe, header_of
+from .._reading._description import Role, describe, header_of, units_of
 from .._writing import _outputs, _read_back
 from ._census_description import is_longitude, is_longitude_or_latitude
 
@@ -59,6 +61,7 @@ def open_labels(path: str | os.PathLike, like: "xarray.DataArray | xarray.Datase
     dims = _dims_of(file, like)
     places = {own: _places(file, own, like, dim) for own, dim in dims.items()}
     _check_maps(file, like, dims, places)
+    _check_nominal_axes(file, like, dims)
     labels = as_dask(file["eddy"]).variable.isel({own: 0 for own in _ROLES if own not in dims})
     for own, found in places.items():
         if not np.array_equal(found, np.arange(file.sizes[own])):
@@ -129,7 +132,9 @@ def _places(file: Any, own: str, like: Any, dim: Hashable) -> np.ndarray:
     name, length = describe(like)[dim].coordinate, like.sizes[dim]
     ours = file.variables.get(_COORDINATES[own])
     theirs = None if name is None else like[name].values
-    if own == "time" and ours is not None and theirs is not None and theirs.dtype.kind in "MmO":
+    if own == "time" and ours is not None and theirs is not None and theirs.dtype.kind in "fiu":
+        ours, theirs = _counted_alike(ours, like[name].variable)
+    elif own == "time" and ours is not None and theirs is not None and theirs.dtype.kind in "MmO":
         coder = xarray.coders.CFDatetimeCoder(use_cftime=theirs.dtype.kind == "O" or None)
         ours = xarray.decode_cf(file[["time"]], decode_times=coder, decode_timedelta=True)["time"].variable
     is_comparable = ours is not None and theirs is not None and ours.ndim == 1 and (
@@ -150,6 +155,26 @@ def _places(file: Any, own: str, like: Any, dim: Hashable) -> np.ndarray:
     if (found < 0).any() and (places < 0).any():  # then -1 would not mean that the census has left a cell out
         raise _not_on_cells(f"{dim} and the labels' {_COORDINATES[own]} each have cells that the other lacks")
     return places
+
+
+def _counted_alike(ours: Any, theirs: Any) -> tuple[Any, np.ndarray]:
+    """Two times that are numbers are decoded if they differ in their units, as daily files do in their epochs."""
+    import xarray
+
+    def decoded(time: Any, use_cftime: bool | None) -> Any:
+        about = {"units": units_of(time), "calendar": time.attrs.get("calendar", "standard")}
+        return xarray.decode_cf(xarray.Dataset({"time": ("place", time.values, about)}), decode_timedelta=True,
+                                decode_times=xarray.coders.CFDatetimeCoder(use_cftime=use_cftime))["time"].variable
+
+    units = units_of(ours), units_of(theirs)
+    if not all(units) or units[0] == units[1] or _engine.same_units(*units):
+        return ours, theirs.values
+    for use_cftime in None, True:  # only one of the two may fit into NumPy's dates
+        with contextlib.suppress(ImportError, OverflowError, TypeError, ValueError):
+            here, there = decoded(ours, use_cftime), decoded(theirs, use_cftime)
+            if here.dtype.kind == there.dtype.kind in "MmO":
+                return here, there.values
+    raise BadInput(f"`like` counts its time in {units[1]!r}, and the labels in {units[0]!r}: give it their units")
 
 
 def _as_numbers(ours: Any, theirs: Any, wraps: bool) -> tuple[np.ndarray, np.ndarray, float, float]:
@@ -183,15 +208,22 @@ def _nearest(here: np.ndarray, there: np.ndarray, tolerance: float, period: floa
     return found
 
 
+def _has_maps(file: Any) -> bool:
+    return bool(file["x"].ndim == 2 and is_longitude("x", file["x"].variable) and min(file["x"].shape) >= 2)
+
+
+def _maps_of(like: Any, dims: dict[str, Hashable]) -> dict[Hashable, Any]:
+    return {name: one.variable for name, one in like.coords.items()
+            if set(one.dims) == {dims["j"], dims["i"]} and is_longitude_or_latitude(name, one.variable)}
+
+
 def _check_maps(file: Any, like: Any, dims: dict[str, Hashable], places: dict[str, np.ndarray]) -> None:
     """A curvilinear grid is matched by position, so it must not have been reversed or rolled."""
     import xarray
 
-    maps = {name: one.variable for name, one in like.coords.items()
-            if set(one.dims) == {dims["j"], dims["i"]} and is_longitude_or_latitude(name, one.variable)}
-    if file["x"].ndim < 2 or not is_longitude("x", file["x"].variable) or min(file["x"].shape) < 2:
+    if not _has_maps(file):
         return
-    if not maps:
+    if not (maps := _maps_of(like, dims)):
         return _check_handedness(file, like, dims)
     shares = np.random.default_rng(0).random((2, 25))
     cells = {own: (known := np.flatnonzero(places[own] >= 0))[(share * known.size).astype(int)]
@@ -206,6 +238,24 @@ def _check_maps(file: Any, like: Any, dims: dict[str, Hashable], places: dict[st
             for name, one in maps.items() if is_longitude(name, one) == (own_map == "x")]
         if min(misses, default=0) > 0.75:  # a model may leave the maps of its land empty
             raise _not_on_cells("the longitudes and latitudes of `like` are not those of the labels")
+
+
+def _check_nominal_axes(file: Any, like: Any, dims: dict[str, Hashable]) -> None:
+    """The 1-D axes of a curvilinear grid may be given other values, but the input's own must not lie elsewhere."""
+    if _maps_of(like, dims) and _has_maps(file):  # which have been compared, and tell more
+        return
+    for own in "ji":
+        ours, axis = file.attrs.get(f"input_{own}_samples"), like.coords.variables.get(dims[own])
+        if ours is None or axis is None or axis.ndim != 1 or axis.dtype.kind not in "fiu":
+            continue
+        here, there = np.array(ours, float), axis.values.astype(float)
+        period = 360 if own == "i" and axis.dtype.kind == "f" and np.ptp(here) < 360 else np.inf
+        tolerance = np.diff(np.unique(there)).min(initial=np.inf) / 100
+        in_place = there[np.arange(here.size) * (there.size - 1) // (here.size - 1)]
+        if (_distance(here, in_place, period) > tolerance).any() and (
+                _nearest(here, there, tolerance, period) >= 0).all():
+            raise BadInput(f"{dims[own]} has the cells of the census's input in another order: give `like` as it was "
+                           "opened, and sort or roll the labels afterwards")
 
 
 def _check_handedness(file: Any, like: Any, dims: dict[str, Hashable]) -> None:
