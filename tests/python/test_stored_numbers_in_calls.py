@@ -19,7 +19,7 @@ def stored(tmp_path, monkeypatch):
 
 
 @pytest.mark.parametrize("output", ["out.nc", "out.zarr"])
-@pytest.mark.parametrize("how, dim", [("max", "time"), ("mean", "time"), ("max", None)])
+@pytest.mark.parametrize("how, dim", [("max", "time"), ("min", "time"), ("max", None)])
 def test_a_reduction_keeps_the_packing_that_still_holds(stored, output, how, dim):
     returned = bw.reduce(stored, how, dim, output=output, processes=1)
     xr.testing.assert_equal(returned, getattr(stored, how)(dim))
@@ -27,6 +27,7 @@ def test_a_reduction_keeps_the_packing_that_still_holds(stored, output, how, dim
 
 
 @pytest.mark.parametrize("call", [lambda u: bw.reduce(u, "std", "time", output="out.nc", processes=1),
+                                  lambda u: bw.reduce(u, "mean", "x", output="out.nc", processes=1),
                                   lambda u: bw.map_overlap(np.negative, u, depth=0, output="out.nc", processes=1)])
 def test_any_other_call_is_refused_until_the_numbers_are_decoded_or_meant(stored, call):
     with pytest.raises(bw.BadInput, match="stored numbers.*decode_cf.*drop_attrs"):
@@ -34,6 +35,11 @@ def test_any_other_call_is_refused_until_the_numbers_are_decoded_or_meant(stored
     call(xr.decode_cf(stored.to_dataset()).u)
     call(stored.drop_attrs(deep=False).drop_encoding())
     call(xr.load_dataarray("u.nc").assign_attrs(_FillValue=np.nan, scale_factor=1., add_offset=0.))
+
+
+def test_so_is_an_extreme_of_unsigned_numbers_in_a_signed_type(tmp_path):
+    with pytest.raises(bw.BadInput, match="_Unsigned"):
+        bw.reduce(xr.DataArray(np.int8([60, -56]), attrs={"_Unsigned": "true"}), "max", output=tmp_path / "out.nc")
 
 
 def test_compute_refuses_the_unmasked_land_of_any_variable(tmp_path):
