@@ -31,6 +31,15 @@ HANDLE = """
         handle = handle or sqlite3.connect(":memory:", check_same_thread=False)
         return BASE + handle.total_changes
 """
+SET_UP = """
+    import os
+    BASE, _is_ready, table = 1, False, np.zeros(40_000)
+    def density():
+        global _is_ready
+        if not _is_ready:
+            _is_ready, os.environ["SEA_SALT"] = True, "25"
+        return BASE + int(os.getenv("SEA_SALT", 0))
+"""
 
 # The module, the script, and what that prints.
 SENT = {
@@ -79,6 +88,13 @@ SENT = {
             def __del__(self): os.rmdir(self.path)
         scratch, density = Scratch(), int
     """, "import os\nshow(hidden)\nprint(os.path.isdir(sea.scratch.path))", "0 True"),
+    "a private flag of a set-up": (SET_UP, "sea.density()\nshow(hidden)", "26"),
+    "a public flag of a set-up": (SET_UP.replace("_is_ready", "is_ready"), "sea.density()\nshow(hidden)", "26"),
+    "misaligned arrays without gaps": ("", """
+        row = np.frombuffer(bytes(4) + np.arange(4.).tobytes(), offset=4)
+        arrays = [row, row.reshape(2, 2).T, row[1:2].reshape(()), row[:0]]
+        show(lambda: sum(one.ravel()[:2].sum() for one in arrays))
+    """, "4.0"),
     "a setting behind an accessor": ("""
         import xarray
         _base, huge = 1, np.ones(5_000_000)
@@ -247,6 +263,7 @@ SENT = {
 
 # The module, the script, what that prints on a pool, and a part of the refusal that follows.
 REFUSED = {
+    "a setting beside the flag of a set-up": (SET_UP, "sea.density()\nsea.BASE = 2\nshow(hidden)", "", "_is_ready`"),
     "a setting beside a log": ("BASE, log = 1, None\ndensity = lambda: BASE",
                                "sea.BASE, sea.log = 2, open('log', 'w')\nshow(hidden)", "", "`sea.log`"),
     "a handle beside a setting": (HANDLE, "sea.density()\nsea.BASE = 1025\nshow(hidden)", "", "`sea.handle`"),

@@ -150,8 +150,10 @@ class Freezer(cloudpickle.Pickler):
             return recipe_of_map(value)
         if type(value) is np.ma.MaskedArray:  # Its own pickle has a soft mask, and always a whole one.
             return _masked, (value.data, np.ma.getmask(value), vars(value).get("_fill_value"), value.hardmask)
-        if type(value) is np.ndarray and value.dtype.kind in "biufc" and (layout := layout_of(value)) not in ("C", "F"):
-            return array_from, (cells_in(value, layout), value.shape, value.dtype, layout, False)
+        if type(value) is np.ndarray and value.dtype.kind in "biufc" and value.ndim and (
+                layout := layout_of(value)) not in ("C", "F"):
+            cells = np.require(cells_in(value, layout), requirements=["C", "A"])  # or they would come here again
+            return array_from, (cells, value.shape, value.dtype, layout, False)
         if type(value).__name__ in _NETCDF:
             self.in_netcdf.append(value)
         if "xarray.DataArray" in kinds or "xarray.Dataset" in kinds:

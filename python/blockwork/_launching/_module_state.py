@@ -15,7 +15,7 @@ from typing import Any, NamedTuple
 import numpy as np
 
 from .._errors import BadInput
-from .._fingerprint._code import is_analysts
+from .._fingerprint._code import instructions, is_analysts, is_analysts_code
 from .._fingerprint._digest import _is_start_time
 from ._imported_values import _places_in_libraries
 from ._module_variables import Variables, analysts_modules, assign, digest_of_variable, is_cache, variables
@@ -176,8 +176,8 @@ class ModuleState:
 
     def _may_be_setting(self, place: Place, own: Any) -> bool:
         """Unlike what differs once the client has merely used the module: private flags, and cells that xarray read."""
-        return not (_is_start_time(own) or str(type(own).__module__).startswith("xarray.") or any(
-            str(name)[:1] == "_" != str(name)[-1:] or name in self._left_out for name in place[1:]))
+        return not (_is_start_time(own) or str(type(own).__module__).startswith("xarray.") or _is_private(place)
+                    or any(name in self._left_out for name in place[1:]))
 
     def apply(self) -> bool:
         """On a machine, once it has imported the job's modules. Returns whether it now has the client's state."""
@@ -187,14 +187,39 @@ class ModuleState:
         present = own.holders | own.values
         caches = [place for place, size in self._cached.items()
                   if is_cache(present.get(place)) and present[place].cache_info().currsize < size]
-        if not lacking and not caches:
-            for place, value in changes.items():
-                with contextlib.suppress(AttributeError, TypeError):  # Then the client cannot have set it either.
-                    assign(own.holders[place[:-1]], place[-1], value)
-        elif settings := [place for place in [*changes, *lacking]
-                          if place not in handles and self._may_be_setting(place, own.values.get(place))]:
+        settings = [place for place in [*changes, *lacking]
+                    if place not in handles and self._may_be_setting(place, own.values.get(place))]
+        traces = _traces_of_use(changes, own)
+        if traces and set(settings) <= set(traces) and not lacking:
+            return False
+        lacking |= {place: "it may say that a library is set up" for place in traces if changes[place] is True}
+        if (lacking or caches) and settings:
             raise _refusal(settings[0], lacking, caches)
-        return not lacking and not caches
+        if lacking or caches:
+            return False
+        for place, value in changes.items():
+            with contextlib.suppress(AttributeError, TypeError):  # Then the client cannot have set it either.
+                assign(own.holders[place[:-1]], place[-1], value)
+        return True
+
+
+def _is_private(place: Place) -> bool:
+    return any(str(name)[:1] == "_" != str(name)[-1:] for name in place[1:])
+
+
+def _traces_of_use(changes: dict[Place, Any], own: Variables) -> list[Place]:
+    """The changes by which the modules may have noted a set-up outside them, which a machine must do for itself.
+
+    Those are the private values that their code can change, or else the flags that it sets, if nothing else differs.
+    """
+    changed = [place for place in changes if not _is_start_time(own.values.get(place))]
+    functions = [one for one in [*own.holders.values(), *own.values.values()] if issubclass(type(one), FunctionType)]
+    assigned = {step.argval for one in (functions if changed else ()) if is_analysts_code(one)
+                for step in instructions(one.__code__) if step.opname in ("STORE_ATTR", "STORE_DEREF", "STORE_GLOBAL")}
+    if all(changes[place] is True and place[-1] in assigned for place in changed):
+        return changed
+    return [place for place in filter(_is_private, changed)
+            if place[-1] in assigned or type(changes[place]) not in _WITHOUT_IDENTITY]
 
 
 def _refusal(setting: Place, lacking: dict[Place, str], caches: list[Place]) -> BadInput:
