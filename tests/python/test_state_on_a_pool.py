@@ -95,6 +95,20 @@ SENT = {
         arrays = [row, row.reshape(2, 2).T, row[1:2].reshape(()), row[:0]]
         show(lambda: sum(one.ravel()[:2].sum() for one in arrays))
     """, "4.0"),
+    "a table whose keys are in another": ("""
+        class Basin: pass
+        BASINS, offsets = [Basin()], {}
+        def density(): return offsets.get(BASINS[0]) if offsets else offsets.setdefault(BASINS[0], 25)
+    """, "sea.density()\nshow(hidden)", "25"),
+    "a flag of a handle that no import makes": ("""
+        import threading
+        _is_ready = False
+        def density():
+            global _is_ready, lock
+            if not _is_ready:
+                _is_ready, lock = True, threading.Lock()
+            return lock.locked()
+    """, "sea.density()\nshow(hidden)", "False"),
     "a setting behind an accessor": ("""
         import xarray
         _base, huge = 1, np.ones(5_000_000)

@@ -53,6 +53,8 @@ class _Packer:
         self._in_libraries = _places_in_libraries(of_nan=False)
         self._left_bytes = _MAX_LARGE_BYTES
         self.shared_with_call: dict[int, Any] = {}
+        self._owners: dict[int, tuple[Any, int]] = {}  # each object that equals no copy, and the first value with it
+        self.entangled: set[int] = set()  # the ids of the values that share such an object
 
     def _reference_to(self, part: Any, whole: Any) -> Any:
         if (kind := type(part)) in _WITHOUT_IDENTITY:
@@ -69,6 +71,10 @@ class _Packer:
             raise TypeError("it has an open file or the like")
         if part is not whole and id(part) in self._ids:
             return "variable", id(part)
+        if part is not whole and (kind is object or is_analysts(str(kind.__module__))) and (
+                getattr(kind, "__hash__") is object.__hash__):
+            if (owner := self._owners.setdefault(id(part), (part, id(whole)))[1]) != id(whole) in self._ids:
+                self.entangled |= {owner, id(whole)}
         if kind is np.ndarray and type(base := part.base) is np.ndarray and id(base) in self._ids and base.flags.forc:
             return "view", id(base), part.shape, part.dtype, part.ctypes.data - base.ctypes.data, part.strides
         return None
@@ -155,6 +161,8 @@ class ModuleState:
             if id(one) not in self._values:
                 self._values[id(one)] = packer.pack(one)
             self._values[id(one)].places.append(place)
+        for key in packer.entangled & self._values.keys():
+            self._values[key] = self._values[key]._replace(pickled="it shares objects with another", is_handle=True)
         self._shared_with_call, self._left_out = packer.shared_with_call, left_out
         self._cached = {place: one.cache_info().currsize for place, one in (holders | values).items() if is_cache(one)
                         and is_analysts(str(getattr(one, "__module__", "")))}
@@ -170,9 +178,11 @@ class ModuleState:
                 if value is not own.values.get(place, self):
                     changes[place] = value
             except Exception as error:
-                if place in own.values or place in own.holders:  # Otherwise a use of it fails.
+                # What a reload has left behind cannot be loaded, and no code uses it.
+                if place in own.values or place in own.holders or isinstance(self._values[key].pickled, str):
                     lacking[place] = str(error)
-        return changes, lacking, {place for place in lacking if self._values[unpacker.differences[place]].is_handle}
+        return changes, lacking, {place for place in lacking if self._values[unpacker.differences[place]].is_handle or (
+            place not in own.values and place not in own.holders)}
 
     def _may_be_setting(self, place: Place, own: Any) -> bool:
         """Unlike what differs once the client has merely used the module: private flags, and cells that xarray read."""
