@@ -382,6 +382,19 @@ def test_a_pool_has_a_private_setting(tmp_path, pool, module, script):  # noqa: 
     assert (done.returncode, done.stdout) in [(0, "2\n"), (2, "")]
 
 
+@pytest.mark.parametrize("first_line", [
+    "pass", pytest.param("import flags", marks=pytest.mark.known_issue("a-pool-refuses-a-job-for-an-unused-variable"))])
+def test_getattr_of_another_object_refuses_no_job(tmp_path, pool, first_line):  # noqa: F811
+    done = run(tmp_path, f"""
+        import os
+        RUN, grid = os.getpid(), functools.cache(lambda: 2)
+        def units(array=None):
+            {first_line}
+            return getattr(array, "units", 3)
+    """, "sea.grid()\nshow(lambda: sea.units())", "--pool", pool)
+    assert done.stdout == "3\n", done.stderr
+
+
 def test_a_job_runs_although_an_unused_value_differs_on_some_machines(jobs, monkeypatch):
     start_pool(jobs, 2)
     monkeypatch.setenv("SEA_SITE", "the client's")

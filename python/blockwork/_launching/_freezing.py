@@ -1,5 +1,6 @@
 """Turns a call into bytes for the machines of a pool, and back."""
 
+import collections
 import enum
 import functools
 import importlib
@@ -9,6 +10,7 @@ import pickle
 import re
 import sys
 from collections.abc import Callable, Collection, Iterable
+from types import ModuleType
 from typing import Any, cast
 
 import cloudpickle
@@ -16,7 +18,7 @@ import numpy as np
 
 from .. import _engine
 from .._errors import BadInput
-from .._fingerprint._code import imports_of, is_analysts, is_analysts_code, names_in_code
+from .._fingerprint._code import imports_of, is_analysts, is_analysts_code, names_in_code, variables_of
 from .._fingerprint._digest import Digest, _kinds
 from .._fingerprint._orders import InOrder, Orders, in_order
 from .._fingerprint._task_arguments import is_layer
@@ -235,9 +237,25 @@ def _own_accessors() -> set[str]:
 
 
 class _DigestOfThawed(Digest):
-    def may_look_up_members(self) -> bool:
+    def __init__(self, left_out: Collection[str] = ()) -> None:
+        super().__init__(left_out)
+        self._times_met = collections.Counter[str]()  # by the name of each module
+
+    def _hash(self, value: Any) -> str:
+        if type(value) is ModuleType:
+            self._times_met[value.__name__] += 1
+        return super()._hash(value)
+
+    def _only_named(self, sent: list[Any]) -> set[str]:
+        """The modules that it has met only since they are sent, as that of `sea.density()` is."""
+        named = {id(one) for code in sent if inspect.isfunction(code) for _, _, one in variables_of(code)}
+        return {one.__name__ for one in sent
+                if type(one) is ModuleType and id(one) in named and self._times_met[one.__name__] == 1}
+
+    def may_look_up_members(self, sent: list[Any]) -> bool:
         """Whether the code that it has met may take members from the analyst's modules that it has not hashed."""
         owners = {owner for owner, members in self._holders.values() if members is not vars(sys.modules["__main__"])}
+        owners -= self._only_named(sent)
         takes_by_text = self._words & {"attrgetter", "getattr", "getmembers", "hasattr", "methodcaller"}
         return bool((owners - {""} and takes_by_text) or "globals()" in owners or {"sys", "modules"} <= self._words
                     or self._words & {"__import__", "__subclasses__", "import_module", *_own_accessors()}
@@ -284,7 +302,7 @@ class Fingerprint:
         self._settings, self._code = Settings(), LoadedCode()
         self._of_modules = ModuleSettings() if freezer.code else None
         self._state = ModuleState(_freezer_of_variables(), freezer.memo.copy(), self._left_out) if (
-            freezer.code and digest.may_look_up_members()) else None
+            freezer.code and digest.may_look_up_members(freezer.code)) else None
         self._in_queries = _named_in_queries(freezer.code, digest.words())
         refuse_stale_functions(met := digest.values_met() if "numba" in sys.modules else [])
         self._inherited = InheritedOptions(met)
