@@ -383,7 +383,7 @@ def test_a_pool_has_a_private_setting(tmp_path, pool, module, script):  # noqa: 
 
 
 @pytest.mark.parametrize("first_line", [
-    "pass", pytest.param("import flags", marks=pytest.mark.known_issue("a-pool-refuses-a-job-for-an-unused-variable"))])
+    "pass", pytest.param("import sea", marks=pytest.mark.known_issue("a-pool-refuses-a-job-for-an-unused-variable"))])
 def test_getattr_of_another_object_refuses_no_job(tmp_path, pool, first_line):  # noqa: F811
     done = run(tmp_path, f"""
         import os
