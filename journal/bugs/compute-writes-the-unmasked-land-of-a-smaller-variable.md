@@ -11,3 +11,5 @@ Group: library. Kind: wrong answer. Rank: 3. State: fixed.
 **Fix.** Every data variable is checked for unmasked land.
 
 **Test.** `test_stored_numbers_in_calls.py::test_compute_refuses_the_unmasked_land_of_any_variable`.
+
+**Cost.** The check goes by the encoding, so a small variable that is packed in that way is refused even if it has no land. The message names `.drop_encoding()`.

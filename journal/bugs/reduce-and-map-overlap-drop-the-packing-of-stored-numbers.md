@@ -8,8 +8,8 @@ Group: library. Kind: wrong answer. Rank: 3. State: fixed.
 
 **Cause.** Both calls left out the attributes of storage, and kept the units.
 
-**Fix.** An extreme keeps them, and so does a mean or a quantile unless the field is both scaled and has a fill value. Any other statistic of scaled numbers, but for a count, is refused if it has an `output`. So is `map_overlap` if its first field is scaled or has a fill value other than NaN among its attributes, since nobody knows whether those hold for the function's result.
-At first every mean kept them. A second check showed that one which had taken fill values in then looked right, and that `_Unsigned` numbers were compared as signed. Both are refused now.
+**Fix.** An extreme, a mean or a quantile keeps a fill value. Any statistic of scaled numbers, but for a count, is refused if it has an `output`. So is `map_overlap` if its first field is scaled or has a fill value other than NaN among its attributes, since nobody knows whether those hold for the function's result.
+At first those statistics kept the scale too. That was undone after a second check: a mean that had taken fill values in looked right, `_Unsigned` numbers were compared as signed, and a field that had been unpacked by hand was scaled twice.
 
 **Test.** `test_stored_numbers_in_calls.py`.
 

@@ -20,16 +20,17 @@ def stored(tmp_path, monkeypatch):
 
 @pytest.mark.parametrize("output", ["out.nc", "out.zarr"])
 @pytest.mark.parametrize("how, dim", [("max", "time"), ("min", "time"), ("max", None)])
-def test_a_reduction_keeps_the_packing_that_still_holds(stored, output, how, dim):
+def test_a_reduction_keeps_a_fill_value(stored, output, how, dim):
+    stored = xr.DataArray(stored.values, dims=stored.dims, name="u", attrs={"_FillValue": np.int16(-32767)})
     returned = bw.reduce(stored, how, dim, output=output, processes=1)
     xr.testing.assert_equal(returned, getattr(stored, how)(dim))
-    xr.testing.assert_equal(xr.load_dataarray(output), getattr(xr.load_dataarray("u.nc"), how)(dim))
+    xr.testing.assert_equal(xr.load_dataarray(output), getattr(stored.where(stored != -32767), how)(dim))
 
 
-@pytest.mark.parametrize("call", [lambda u: bw.reduce(u, "std", "time", output="out.nc", processes=1),
+@pytest.mark.parametrize("call", [lambda u: bw.reduce(u, "max", "time", output="out.nc", processes=1),
                                   lambda u: bw.reduce(u, "mean", "x", output="out.nc", processes=1),
                                   lambda u: bw.map_overlap(np.negative, u, depth=0, output="out.nc", processes=1)])
-def test_any_other_call_is_refused_until_the_numbers_are_decoded_or_meant(stored, call):
+def test_scaled_numbers_are_refused_until_they_are_decoded_or_meant(stored, call):
     with pytest.raises(bw.BadInput, match="stored numbers.*decode_cf.*drop_attrs"):
         call(stored)
     call(xr.decode_cf(stored.to_dataset()).u)

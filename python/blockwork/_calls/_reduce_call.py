@@ -15,7 +15,7 @@ from .._plans import _sources
 from .._plans._block import Answer
 from .._reading import _input
 from .._reading._graphs import given_name
-from .._writing._attribute_rules import MARKS, without_epoch, without_storage
+from .._writing._attribute_rules import without_epoch, without_storage
 from .._writing._stored_numbers import is_scaled, not_decoded, storage_of
 from ._dataset_call import DatasetCall, as_dask, check_fits_in_script, identity_of
 from ._folding import FoldedInputs, Folding
@@ -29,13 +29,8 @@ from ._reduction import Reduction, assembled
 from ._request import Request
 from ._sizing import RANKING_NS
 
-
-def _keep_packing(statistics: list[str], storage: Mapping[str, Any]) -> bool:
-    """A mean takes fill values in, and would look like a value once it is scaled. Unsigned numbers sort otherwise."""
-    if str(storage.get("_Unsigned")).lower() == "true":
-        return False
-    mixes_fills = is_scaled(storage) and any(not np.isnan(storage[key]).all() for key in MARKS if key in storage)
-    return set(statistics) <= {"max", "min", *(() if mixes_fills else ("mean", "median", "quantile"))}
+# Of cells that all hold a fill value, these give that value.
+_KEEP_FILL = {"max", "mean", "median", "min", "quantile"}
 
 
 class ReduceCall:
@@ -146,14 +141,14 @@ class ReduceCall:
     def _refuse_lost_packing(self) -> None:
         statistics = self._request.statistics
         for name, one in self._variables.items() if statistics != ["count"] else ():
-            if is_scaled(storage := storage_of(one.attrs, one.dtype)) and not _keep_packing(statistics, storage):
+            if is_scaled(storage := storage_of(one.attrs, one.dtype)):
                 raise not_decoded(name, storage, f"their {' and '.join(statistics)}")
 
     def _attrs_of(self, name: str) -> dict[str, Any]:
         attrs = without_storage((variable := self._variables[name]).attrs)
-        if _keep_packing(self._request.statistics, storage_of(variable.attrs, variable.dtype)):
-            attrs |= storage_of({key: one for key, one in variable.attrs.items() if key != "actual_range"},
-                                variable.dtype)
+        storage = storage_of({key: one for key, one in variable.attrs.items() if key != "actual_range"}, variable.dtype)
+        if set(self._request.statistics) <= _KEEP_FILL and not is_scaled(storage):
+            attrs |= storage
         return without_epoch(attrs) if set(self._request.statistics) & {"sum", "std", "var", "count"} else attrs
 
     def _whole(self, results: Mapping[Any, Any]) -> Any:
