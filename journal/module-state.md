@@ -47,7 +47,7 @@ Any other job gets the small, public settings of modules that have no other stat
 If a differing value cannot be sent, or the client has more in a `functools.cache`, a machine takes only what any other job gets. It refuses the job if a public variable differs that is no handle, start time or array of xarray. At first those arrays counted too, which refused a script that had only read a Dataset and filled a cache. [That leaves a few settings missed](bugs/a-pool-misses-a-private-setting.md).
 
 A check then found that `_ready = True` was sent without the call of a library's `init()` that it stood for. So a machine also keeps its own state if all that differs are private values which the modules' code can change, or flags which it sets. Such a private flag beside a changed public variable refuses the job.
-The same check parted a dict's keys from the list that held them. Two variables that share an object which is compared by its identity now count as handles. So does a value that no import makes, if it cannot be sent.
+The same check parted a dict's keys from the list that held them. Two variables that share an object which is compared by its identity, or hold views of one array, now count as handles. So does a value that no import makes, if it cannot be sent.
 
 With a module that has 160 MB and about 50 kinds of objects of libraries, five such calls took 5.8 to 6.3 s each, against 4.5 to 5.8 s before, on three busy cores.
 

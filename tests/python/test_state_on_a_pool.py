@@ -109,6 +109,14 @@ SENT = {
                 _is_ready, lock = True, threading.Lock()
             return lock.locked()
     """, "sea.density()\nshow(hidden)", "False"),
+    "an object with an array and its view": ("""
+        import types
+        work = types.SimpleNamespace(padded=(padded := np.zeros(4)), interior=padded[1:3])
+        del padded
+        def density(base=2):
+            work.interior[:] = base
+            return work.padded[1]
+    """, "sea.density(1)\nshow(hidden)", "2.0"),
     "a setting behind an accessor": ("""
         import xarray
         _base, huge = 1, np.ones(5_000_000)

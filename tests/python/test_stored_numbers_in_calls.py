@@ -27,7 +27,7 @@ def test_a_reduction_keeps_a_fill_value(stored, output, how, dim):
     xr.testing.assert_equal(xr.load_dataarray(output), getattr(stored.where(stored != -32767), how)(dim))
 
 
-@pytest.mark.parametrize("call", [lambda u: bw.reduce(u, "max", "time", output="out.nc", processes=1),
+@pytest.mark.parametrize("call", [lambda u: bw.reduce(u, "max", "time", output="out.zarr", processes=1),
                                   lambda u: bw.reduce(u, "mean", "x", output="out.nc", processes=1),
                                   lambda u: bw.map_overlap(np.negative, u, depth=0, output="out.nc", processes=1)])
 def test_scaled_numbers_are_refused_until_they_are_decoded_or_meant(stored, call):

@@ -54,7 +54,7 @@ class _Packer:
         self._left_bytes = _MAX_LARGE_BYTES
         self.shared_with_call: dict[int, Any] = {}
         self._owners: dict[int, tuple[Any, int]] = {}  # each object that equals no copy, and the first value with it
-        self.entangled: set[int] = set()  # the ids of the values that share such an object
+        self.entangled: set[int] = set()  # the ids of the values that share such an object, or an array's cells
 
     def _reference_to(self, part: Any, whole: Any) -> Any:
         if (kind := type(part)) in _WITHOUT_IDENTITY:
@@ -77,6 +77,11 @@ class _Packer:
                 self.entangled |= {owner, id(whole)}
         if kind is np.ndarray and type(base := part.base) is np.ndarray and id(base) in self._ids and base.flags.forc:
             return "view", id(base), part.shape, part.dtype, part.ctypes.data - base.ctypes.data, part.strides
+        if kind is np.ndarray and part.flags.writeable:
+            owner = part.base if type(part.base) is np.ndarray else part
+            first, holder = self._owners.setdefault(id(owner), (part, id(whole)))
+            if first is not part and id(whole) in self._ids:  # Their copies would have no cells in common.
+                self.entangled |= {holder, id(whole)}
         return None
 
     def _pickled(self, value: Any) -> bytes:
