@@ -87,3 +87,12 @@ def test_an_anomaly_is_computed_although_a_step_of_its_climatology_gives_dicts()
                        coords={"time": xr.date_range("2020", periods=36, freq="MS")}).chunk(time=12)
     anomaly = sst.groupby("time.month") - sst.groupby("time.month").mean()
     xr.testing.assert_allclose(bw.compute(anomaly, processes=2), anomaly.compute())
+
+
+def test_a_chunk_that_is_larger_than_its_array_says_is_not_cut():
+    def total(**stated):
+        return bw.reduce(xr.DataArray(da.apply_along_axis(np.cumsum, 1, da.ones((4, 6), chunks=2), **stated)), "sum")
+
+    with pytest.raises(bw.BadInput, match="the `shape` of apply_along_axis"):
+        total()
+    assert total(shape=(6,), dtype=float) == 84

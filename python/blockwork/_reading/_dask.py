@@ -22,6 +22,7 @@ from typing import Any
 
 import numpy as np
 
+from .._errors import BadInput
 from .._plans import _fields
 from . import _graphs, _threads, _versions
 from ._backend import DecodedByXarray
@@ -266,6 +267,10 @@ class ComputedByDask(LazyArray):
         for chunks in lacking.values():
             keys = [(array._array.name, *position) for array, position in chunks]
             for (array, position), chunk in zip(chunks, dask.get(cull(chunks[0][0]._tasks, keys)[0], keys)):
+                stated = tuple(lengths[i] for lengths, i in zip(array._array.chunks, position))
+                if any(map(operator.gt, np.shape(chunk), stated)):
+                    raise BadInput(f"a task of Dask gave a chunk of shape {np.shape(chunk)}, but its array says "
+                                   f"{stated}: state the `chunks` of map_blocks, or the `shape` of apply_along_axis")
                 array._kept[position] = _fields.unmasked(chunk)
 
     def _positions_in(self, lower: Corner, upper: Corner) -> list[tuple[int, ...]]:
