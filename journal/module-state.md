@@ -32,26 +32,23 @@ Independent checks found a new fault after each repair.
 
 242ec798 has the last version. There the first machine decides, by a hard link, whether all ask or all begin, and no callback can swallow a refusal. It passed the cases that had lost commits. But it still overwrote the row, and it was a race whether a job that used a host's own value was refused.
 
+## Sending it with the first call
+
+b8806ce1 sent every variable, in a pickle of its own, with a job that can look members up, as by `getattr` or an accessor. A machine took all that differed, or none of it. Nobody asked for anything, so no commit was lost. An independent check got new wrong answers from scripts that had only tried their module:
+
+| the fault | the repair |
+| --- | --- |
+| A dict's keys were parted from the list that held them, and an array from its view | Such values were not sent |
+| A flag came without a variable that no import makes | Nothing was sent then |
+| `_ready = True` came without the call of a library's `init()` that it stood for | Private flags were not sent. But the note may as well be in a public set or an object |
+
+Last we refused the job whenever a public value differed that the module's own code could have changed. The check's wrong answers that we ran again were gone, but sound jobs with a work array, a filled default, a lazily loaded table or a host's own value were refused. A filled set may be a setting, which a machine needs, or the note of a set-up, which it must not get, and nothing in it tells which. So we undid it all. 529df2fe has the version with most repairs.
+
 ## The choice
 
-Those faults also hit jobs that never used the value. So the whole state now goes only with a job that can reach what the digest does not cover. That is one which holds a module of the analyst's and calls `getattr` or the like, or which uses `globals()` in a module, `sys.modules`, `import_module`, `__subclasses__`, an accessor of the analyst's, or a module's variable that is left out of the fingerprint.
-Any other job gets the small, public settings of modules that have no other state, as in 5ae7892d.
+A module is sent its small, public settings only if they are all of its state, as in 5ae7892d. That misses only what a job reads indirectly, while the faults above also hit jobs that never used the value. `test_state_on_a_pool.py` keeps their cases for the next attempt.
 
-| the earlier fault | why it cannot return |
-| --- | --- |
-| A machine asked, and the job began again | The state goes with the first call, and nobody asks |
-| A view was filled in place | Variables are only bound anew. A view is sent as its place in the array beneath it |
-| A callback swallowed a refusal | A job is refused before it runs, or not at all |
-| One default took the others with it | Each variable and each default has its own pickle, which a machine loads only if its value differs |
-
-If a differing value cannot be sent, or the client has more in a `functools.cache`, a machine takes only what any other job gets. It refuses the job if a public variable differs that is no handle, start time or array of xarray. At first those arrays counted too, which refused a script that had only read a Dataset and filled a cache. [That leaves a few settings missed](bugs/a-pool-misses-a-private-setting.md).
-
-A check then found that `_ready = True` was sent without the call of a library's `init()` that it stood for. So a machine also keeps its own state if all that differs are private values which the modules' code can change, or flags which it sets. Such a private flag beside a changed public variable refuses the job.
-The same check parted a dict's keys from the list that held them. Two variables that share an object which is compared by its identity, or hold views of one array, now count as handles. So does a value that no import makes, if it cannot be sent.
-
-With a module that has 160 MB and about 50 kinds of objects of libraries, five such calls took 5.8 to 6.3 s each, against 4.5 to 5.8 s before, on three busy cores.
-
-## What the undone version cost
+## What sending all state cost
 
 These are single runs on a busy host, with a pool of two machines.
 

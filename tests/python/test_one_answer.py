@@ -455,6 +455,7 @@ def test_a_modules_flag_is_not_sent_without_the_table_that_it_guards(tmp_path, p
     assert printed_here_and_there(tmp_path, pool, module, "sea.density()") == ["1025.0\n"] * 2
 
 
+@pytest.mark.known_issue("a-pool-misses-a-setting-beside-a-large-table")
 def test_a_setting_beside_a_large_table_is_sent(tmp_path, pool):
     module = "BASE, table = 1000, np.zeros(40_000)\ndensity = lambda: BASE + table[0]"
     assert printed_here_and_there(tmp_path, pool, module, "sea.BASE = 1025") == ["1025.0\n"] * 2

@@ -166,7 +166,10 @@ SENT = {
         water = Water()
         density = lambda: water.kind.value + water.base
     """, "sea.water.kind, sea.Water.base = sea.Kind.SALT, 1000\nshow(hidden)", "1025"),
+    "a setting beside a log": ("BASE, log = 1, None\ndensity = lambda: BASE",
+                               "sea.BASE, sea.log = 2, open('log', 'w')\nshow(hidden)", "2"),
     "a handle": (HANDLE, "sea.density()\nshow(hidden)", "1000"),
+    "a handle beside a setting": (HANDLE, "sea.density()\nsea.BASE = 1025\nshow(hidden)", "1025"),
     "a handle in a callback that catches errors": (HANDLE, """
         def load():
             try: return hidden()
@@ -174,6 +177,13 @@ SENT = {
         load()
         show(load)
     """, "1000"),
+    "a handle in a default, which a flag guards": ("""
+        import flags, threading
+        def density(handles=[]):
+            if not flags.is_loaded:
+                flags.is_loaded, handles[:] = True, [threading.Lock()]
+            return len(handles)
+    """, "sea.density()\nshow(hidden)", "1"),
     "a lock beside a filled default": ("""
         import threading
         def density(memo={}, lock=threading.Lock()):
@@ -282,28 +292,15 @@ SENT = {
         show(lambda: len(table.query("a > @limit").query(below)))
     """, "2"),
 }
+MISSED = {"a list under other names", "a list that is a default", "a large table", "a private setting",
+          "a setting beside what is no data", "a flag whose table is in another module", "a choice of function",
+          "an object and its class", "a setting beside a log", "a handle in a default, which a flag guards",
+          "a flag and a table that are left out", "a setting behind an accessor",
+          "a module whose name is in a variable", "a class that an earlier call has sent"}
+IS_MISSED = pytest.mark.known_issue("a-pool-misses-a-setting-beside-a-large-table")
 
 # The module, the script, what that prints on a pool, and a part of the refusal that follows.
 REFUSED = {
-    "a setting beside the flag of a set-up": (SET_UP, "sea.density()\nsea.BASE = 2\nshow(hidden)", "", "_is_ready`"),
-    "a setting beside a log": ("BASE, log = 1, None\ndensity = lambda: BASE",
-                               "sea.BASE, sea.log = 2, open('log', 'w')\nshow(hidden)", "", "`sea.log`"),
-    "a handle beside a setting": (HANDLE, "sea.density()\nsea.BASE = 1025\nshow(hidden)", "", "`sea.handle`"),
-    "a handle in a default, which a flag guards": ("""
-        import flags, threading
-        def density(handles=[]):
-            if not flags.is_loaded:
-                flags.is_loaded, handles[:] = True, [threading.Lock()]
-            return len(handles)
-    """, "sea.density()\nshow(hidden)", "", "`sea.density.handles`"),
-    "a set-up that converts a table": ("""
-        depths = np.array([100., 200.])
-        @functools.cache
-        def set_up(): depths[:] /= 100
-        def density(): return set_up() or depths.sum()
-    """, "sea.density()\nshow(hidden)", "", "sea.set_up.cache_clear()"),
-    "a table that is too large": ("mask = None\ndensity = lambda: mask is None",
-                                  "sea.mask = np.ones(5_000_000)\nshow(hidden)", "", "too large"),
     "a set among the settings, from which another is made": (
         "", "given = dict(k={'z'}, a=set('abcdefghijklmnop'), b=1)\nshow(lambda: list(given['a'] | given['k']))", "",
         "`given[]`"),
@@ -354,6 +351,12 @@ CACHED = {
         gain = 100
         show(lambda: times(2) + times(7))
     """, "702"),
+    "a set-up that converts a table": ("""
+        depths = np.array([100., 200.])
+        @functools.cache
+        def set_up(): depths[:] /= 100
+        def density(): return set_up() or depths.sum()
+    """, "sea.density()\nshow(hidden)", "3.0"),
 }
 
 
@@ -365,7 +368,7 @@ def run(folder, module, script, *options):
                           timeout=TIMEOUT_SECONDS, env=os.environ | {"PYTHONHASHSEED": "random"})
 
 
-@pytest.mark.parametrize("row", SENT)
+@pytest.mark.parametrize("row", [pytest.param(row, marks=IS_MISSED if row in MISSED else ()) for row in SENT])
 def test_a_pool_has_the_clients_state(tmp_path, pool, row):  # noqa: F811
     module, script, right = SENT[row]
     done = run(tmp_path, module, script, "--pool", pool)
@@ -377,30 +380,6 @@ def test_or_else_it_refuses_the_job(tmp_path, pool, row):  # noqa: F811
     module, script, right, refusal = REFUSED[row]
     done = run(tmp_path, module, script, "--pool", pool)
     assert (done.returncode, done.stdout.split()) == (2, right.split()) and refusal in done.stderr, done.stderr
-
-
-@pytest.mark.known_issue("a-pool-misses-a-private-setting")
-@pytest.mark.parametrize("module, script", [
-    (HANDLE.replace("BASE", "_base"), "sea.density()\nsea._base = 2\nshow(hidden)"),
-    ("import codecs\n_base = 1\ncodecs.register_error('sea', lambda error: (str(_base), 1))\n"
-     "def density(): return bytes([255]).decode(errors='sea')", "sea._base = 2\nshow(sea.density)")],
-    ids=["beside a handle", "behind a library's registry"])
-def test_a_pool_has_a_private_setting(tmp_path, pool, module, script):  # noqa: F811
-    done = run(tmp_path, module, script, "--pool", pool)
-    assert (done.returncode, done.stdout) in [(0, "2\n"), (2, "")]
-
-
-@pytest.mark.parametrize("first_line", [
-    "pass", pytest.param("import sea", marks=pytest.mark.known_issue("a-pool-refuses-a-job-for-an-unused-variable"))])
-def test_getattr_of_another_object_refuses_no_job(tmp_path, pool, first_line):  # noqa: F811
-    done = run(tmp_path, f"""
-        import os
-        RUN, grid = os.getpid(), functools.cache(lambda: 2)
-        def units(array=None):
-            {first_line}
-            return getattr(array, "units", 3)
-    """, "sea.grid()\nshow(lambda: sea.units())", "--pool", pool)
-    assert done.stdout == "3\n", done.stderr
 
 
 def test_a_job_runs_although_an_unused_value_differs_on_some_machines(jobs, monkeypatch):

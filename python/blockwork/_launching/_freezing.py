@@ -1,6 +1,5 @@
 """Turns a call into bytes for the machines of a pool, and back."""
 
-import collections
 import enum
 import functools
 import importlib
@@ -9,8 +8,7 @@ import io
 import pickle
 import re
 import sys
-from collections.abc import Callable, Collection, Iterable
-from types import ModuleType
+from collections.abc import Collection, Iterable
 from typing import Any, cast
 
 import cloudpickle
@@ -18,7 +16,7 @@ import numpy as np
 
 from .. import _engine
 from .._errors import BadInput
-from .._fingerprint._code import imports_of, is_analysts, is_analysts_code, names_in_code, variables_of
+from .._fingerprint._code import imports_of, is_analysts, is_analysts_code, names_in_code
 from .._fingerprint._digest import Digest, _kinds
 from .._fingerprint._orders import InOrder, Orders, in_order
 from .._fingerprint._task_arguments import is_layer
@@ -32,8 +30,6 @@ from ._held_files import HeldByXarray, recipe_of_map
 from ._imported_values import ReceivedValues, SentValues
 from ._loaded_code import LoadedCode
 from ._module_settings import ModuleSettings
-from ._module_state import Freeze, ModuleState
-from ._module_variables import analysts_modules
 from ._settings import Settings
 from ._shared_objects import Place, SharedObjects
 
@@ -216,51 +212,7 @@ def frozen(value: Any) -> bytes:
     return freezer.file.getvalue()
 
 
-def _freezer_of_variables() -> Freeze:
-    """A machine keeps its own generators, whose states go back to the client."""
-    generators = SharedObjects(only_generators=True)
-
-    def freeze(value: Any, reference_to: Callable[[Any], Any]) -> bytes:
-        freezer = type("Freezer", (Freezer,), {"persistent_id": staticmethod(reference_to)})(shared=generators)
-        freezer.dump(value)
-        return freezer.file.getvalue()
-
-    return freeze
-
-
-def _own_accessors() -> set[str]:
-    """The names under which the analyst's code is registered with xarray or pandas."""
-    classes = {"xarray": ("DataArray", "Dataset", "DataTree"), "pandas": ("DataFrame", "Index", "Series")}
-    return {name for package, kinds in classes.items() for kind in kinds
-            for name, one in vars(getattr(sys.modules.get(package), kind, object)).items()
-            if type(one).__name__.endswith("Accessor") and is_analysts_code(getattr(one, "_accessor", None))}
-
-
 class _DigestOfThawed(Digest):
-    def __init__(self, left_out: Collection[str] = ()) -> None:
-        super().__init__(left_out)
-        self._times_met = collections.Counter[str]()  # by the name of each module
-
-    def _hash(self, value: Any) -> str:
-        if type(value) is ModuleType:
-            self._times_met[value.__name__] += 1
-        return super()._hash(value)
-
-    def _only_named(self, sent: list[Any]) -> set[str]:
-        """The modules that it has met only since they are sent, as that of `sea.density()` is."""
-        named = {id(one) for code in sent if inspect.isfunction(code) for _, _, one in variables_of(code)}
-        return {one.__name__ for one in sent
-                if type(one) is ModuleType and id(one) in named and self._times_met[one.__name__] == 1}
-
-    def may_look_up_members(self, sent: list[Any]) -> bool:
-        """Whether the code that it has met may take members from the analyst's modules that it has not hashed."""
-        owners = {owner for owner, members in self._holders.values() if members is not vars(sys.modules["__main__"])}
-        owners -= self._only_named(sent)
-        takes_by_text = self._words & {"attrgetter", "getattr", "getmembers", "hasattr", "methodcaller"}
-        return bool((owners - {""} and takes_by_text) or "globals()" in owners or {"sys", "modules"} <= self._words
-                    or self._words & {"__import__", "__subclasses__", "import_module", *_own_accessors()}
-                    or any(name in self.left_out for _, name in self._taken))
-
     def _parts(self, value: Any) -> Iterable[Any]:
         return super()._parts(set(value) if issubclass(type(value), InOrder) else value)
 
@@ -289,8 +241,6 @@ class Fingerprint:
         self._hash = (digest := _DigestOfThawed(self._left_out)).of(self._parts, steps)
         self.imports = sorted({name for code in digest.code if inspect.isfunction(code) and is_analysts_code(code)
                                for name in imports_of(code) if name in sys.modules and is_analysts(name)})
-        if digest.words() & {"__import__", "import_module"}:  # which may be given a variable
-            self.imports += sorted(digest.words() & analysts_modules().keys())
         self.imports += sorted(freezer.libraries)  # or a closure of theirs would pass for the analyst's
         sent = set(map(id, freezer.code))
         self._names = {name: one for name, one in vars(sys.modules["__main__"]).items() if id(one) in sent}
@@ -301,8 +251,6 @@ class Fingerprint:
         self.generators.add_hidden(digest.values_met())
         self._settings, self._code = Settings(), LoadedCode()
         self._of_modules = ModuleSettings() if freezer.code else None
-        self._state = ModuleState(_freezer_of_variables(), freezer.memo.copy(), self._left_out) if (
-            freezer.code and digest.may_look_up_members(freezer.code)) else None
         self._in_queries = _named_in_queries(freezer.code, digest.words())
         refuse_stale_functions(met := digest.values_met() if "numba" in sys.modules else [])
         self._inherited = InheritedOptions(met)
@@ -337,7 +285,7 @@ class Fingerprint:
                            "files afresh. If you have edited one of those, reload it or open it again. If you have "
                            "set a variable inside a module, pass its value to your function instead. If you have "
                            "changed an array since you gave it to a step, give the step a copy")
-        if self._of_modules and not (self._state and self._state.apply()):
+        if self._of_modules:
             self._of_modules.apply()
         self._inherited.compile(lambda: self._values_met(steps))
         for function, variables in self._in_queries:

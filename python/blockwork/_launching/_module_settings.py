@@ -1,8 +1,7 @@
 """The plain settings in the analyst's modules, as the client has them.
 
 A job whose code names one that the script has changed is refused, since setting it may have had other effects. But code
-also reaches a setting in ways that nobody can foresee, as through a library's registry. So all are sent.
-A job that is seen to look members up gets the dearer `ModuleState` instead, if it can have all of that.
+also reaches a setting in ways that nobody can foresee, as by `getattr` or an accessor of xarray. So all are sent.
 """
 
 import contextlib

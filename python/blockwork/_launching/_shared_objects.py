@@ -157,8 +157,8 @@ def _own_generator(places: list[Place], pickled: bytes, *owners: Any) -> Any:
 class SharedObjects:
     """The client's, which it looks for in the analyst's modules."""
 
-    def __init__(self, only_generators: bool = False) -> None:
-        self._found = {key: one for key, one in _shared().items() if not only_generators or _is_generator(one[1])}
+    def __init__(self) -> None:
+        self._found = _shared()
         self._sent_generators: dict[int, Any] = {}
 
     def recipe(self, value: Any) -> Any:
