@@ -6,6 +6,7 @@ Group: identity. Kind: wrong answer. Rank: 3. State: open.
 
 **How it showed.** The script sets a variable of its module, and the job reaches it only by `getattr` or through an accessor of xarray. The pool uses the default if the variable is private, large, a function or an object that is not plain. So it does if that module also has a large array, or only a compiled pattern, an abstract class or an import from `__future__`.
 A flag is sent without its table if that lies in another module. And a list is replaced only under its public name, so a private alias or a default argument keeps the old one.
+A helper of Numba that the job reaches only in those ways may likewise [inherit another `fastmath`](a-helper-inherits-another-fastmath-on-a-pool.md).
 
 **Cause.** Only small, public settings are sent, and only for a module that seems to have no other state. The digest covers only what the code names.
 

@@ -117,6 +117,12 @@ SENT = {
             work.interior[:] = base
             return work.padded[1]
     """, "sea.density(1)\nshow(hidden)", "2.0"),
+    "the options of a compiled helper": ("""
+        import numba
+        is_land = numba.njit(lambda depth: np.isnan(depth))
+        kernel = numba.njit(fastmath=True)(lambda depth: is_land(depth))
+        def density(): return kernel(np.nan)
+    """, "sea.is_land(1.)\nshow(hidden)", "True"),
     "a setting behind an accessor": ("""
         import xarray
         _base, huge = 1, np.ones(5_000_000)
@@ -295,7 +301,7 @@ SENT = {
 MISSED = {"a list under other names", "a list that is a default", "a large table", "a private setting",
           "a setting beside what is no data", "a flag whose table is in another module", "a choice of function",
           "an object and its class", "a setting beside a log", "a handle in a default, which a flag guards",
-          "a flag and a table that are left out", "a setting behind an accessor",
+          "a flag and a table that are left out", "a setting behind an accessor", "the options of a compiled helper",
           "a module whose name is in a variable", "a class that an earlier call has sent"}
 IS_MISSED = pytest.mark.known_issue("a-pool-misses-a-setting-beside-a-large-table")
 
