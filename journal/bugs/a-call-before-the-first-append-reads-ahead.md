@@ -11,6 +11,6 @@ Group: scripts. Kind: wrong answer. Rank: 2. State: fixed.
 **Fix.** An append notes which part it adds. One that finds its part in the record is refused if a job had read that record before the script's first append to it, and another job, which this process has missed, has added that part.
 That proves that the script has not skipped the append. To refuse at the first call would stop every script that does skip.
 
-**Cost.** The script has been given the wrong number by then, and may have printed it before it exits with 2. A call that selects only the old part is refused too. A process keeps the paths of all its jobs' inputs.
+**Cost.** The script has been given the wrong number by then, and may have printed it before it exits with 2. A call that selects only the old part [is refused too](a-resume-that-reads-only-the-old-part-is-refused.md). A process keeps the paths of all its jobs' inputs.
 
 **Test.** `test_records_that_are_ahead.py::test_nor_a_call_before_the_first_append` and `test_but_a_script_may_read_the_record_to_skip_what_it_has_done`.

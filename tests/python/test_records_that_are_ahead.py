@@ -122,6 +122,17 @@ print(total)""", on_nodes)
     assert "".join(one.stdout for one in resumed) == "3\n"
 
 
+@pytest.mark.known_issue("a-resume-that-reads-only-the-old-part-is-refused")
+def test_or_read_only_its_old_part(jobs):
+    resumed, = resumed_on_a_record(jobs, """
+bw.compute(sst, "other.nc", append_dim="time")
+first = int(bw.reduce(xr.open_dataarray("out.nc", chunks={})[:1], "sum"))
+append(1)
+fail_once()
+print(first)""", on_nodes=False)
+    assert (resumed.wait(), resumed.stdout) == (0, "1\n"), resumed.stderr
+
+
 @pytest.mark.parametrize("path", ["out.nc", "out.zarr", "s3://bucket/out.zarr", "s3://bucket/out.nc"])
 def test_what_an_append_returns_may_be_used(jobs, request, path):
     if "://" in path:
