@@ -31,6 +31,15 @@ HANDLE = """
         handle = handle or sqlite3.connect(":memory:", check_same_thread=False)
         return BASE + handle.total_changes
 """
+SET_UP = """
+    import os
+    BASE, _is_ready, table = 1, False, np.zeros(40_000)
+    def density():
+        global _is_ready
+        if not _is_ready:
+            _is_ready, os.environ["SEA_SALT"] = True, "25"
+        return BASE + int(os.getenv("SEA_SALT", 0))
+"""
 
 # The module, the script, and what that prints.
 SENT = {
@@ -79,6 +88,35 @@ SENT = {
             def __del__(self): os.rmdir(self.path)
         scratch, density = Scratch(), int
     """, "import os\nshow(hidden)\nprint(os.path.isdir(sea.scratch.path))", "0 True"),
+    "a private flag of a set-up": (SET_UP, "sea.density()\nshow(hidden)", "26"),
+    "a public flag of a set-up": (SET_UP.replace("_is_ready", "is_ready"), "sea.density()\nshow(hidden)", "26"),
+    "misaligned arrays without gaps": ("", """
+        row = np.frombuffer(bytes(4) + np.arange(4.).tobytes(), offset=4)
+        arrays = [row, row.reshape(2, 2).T, row[1:2].reshape(()), row[:0]]
+        show(lambda: sum(one.ravel()[:2].sum() for one in arrays))
+    """, "4.0"),
+    "a table whose keys are in another": ("""
+        class Basin: pass
+        BASINS, offsets = [Basin()], {}
+        def density(): return offsets.get(BASINS[0]) if offsets else offsets.setdefault(BASINS[0], 25)
+    """, "sea.density()\nshow(hidden)", "25"),
+    "a flag of a handle that no import makes": ("""
+        import threading
+        _is_ready = False
+        def density():
+            global _is_ready, lock
+            if not _is_ready:
+                _is_ready, lock = True, threading.Lock()
+            return lock.locked()
+    """, "sea.density()\nshow(hidden)", "False"),
+    "an object with an array and its view": ("""
+        import types
+        work = types.SimpleNamespace(padded=(padded := np.zeros(4)), interior=padded[1:3])
+        del padded
+        def density(base=2):
+            work.interior[:] = base
+            return work.padded[1]
+    """, "sea.density(1)\nshow(hidden)", "2.0"),
     "a setting behind an accessor": ("""
         import xarray
         _base, huge = 1, np.ones(5_000_000)
@@ -247,6 +285,7 @@ SENT = {
 
 # The module, the script, what that prints on a pool, and a part of the refusal that follows.
 REFUSED = {
+    "a setting beside the flag of a set-up": (SET_UP, "sea.density()\nsea.BASE = 2\nshow(hidden)", "", "_is_ready`"),
     "a setting beside a log": ("BASE, log = 1, None\ndensity = lambda: BASE",
                                "sea.BASE, sea.log = 2, open('log', 'w')\nshow(hidden)", "", "`sea.log`"),
     "a handle beside a setting": (HANDLE, "sea.density()\nsea.BASE = 1025\nshow(hidden)", "", "`sea.handle`"),
@@ -349,6 +388,19 @@ def test_or_else_it_refuses_the_job(tmp_path, pool, row):  # noqa: F811
 def test_a_pool_has_a_private_setting(tmp_path, pool, module, script):  # noqa: F811
     done = run(tmp_path, module, script, "--pool", pool)
     assert (done.returncode, done.stdout) in [(0, "2\n"), (2, "")]
+
+
+@pytest.mark.parametrize("first_line", [
+    "pass", pytest.param("import sea", marks=pytest.mark.known_issue("a-pool-refuses-a-job-for-an-unused-variable"))])
+def test_getattr_of_another_object_refuses_no_job(tmp_path, pool, first_line):  # noqa: F811
+    done = run(tmp_path, f"""
+        import os
+        RUN, grid = os.getpid(), functools.cache(lambda: 2)
+        def units(array=None):
+            {first_line}
+            return getattr(array, "units", 3)
+    """, "sea.grid()\nshow(lambda: sea.units())", "--pool", pool)
+    assert done.stdout == "3\n", done.stderr
 
 
 def test_a_job_runs_although_an_unused_value_differs_on_some_machines(jobs, monkeypatch):

@@ -29,8 +29,8 @@ from ._reduction import Reduction, assembled
 from ._request import Request
 from ._sizing import RANKING_NS
 
-# Of stored numbers, these give a number that is packed alike.
-_KEEP_PACKING = {"max", "mean", "median", "min", "quantile"}
+# Of cells that all hold a fill value, these give that value.
+_KEEP_FILL = {"max", "mean", "median", "min", "quantile"}
 
 
 class ReduceCall:
@@ -139,16 +139,16 @@ class ReduceCall:
         return self._gather(call, output) if is_gathered else self._write_by_blocks(call, output)
 
     def _refuse_lost_packing(self) -> None:
-        statistics = set(self._request.statistics)
-        for name, one in self._variables.items() if statistics != {"count"} else ():
-            if statistics - _KEEP_PACKING and is_scaled(storage := storage_of(one.attrs, one.dtype)):
-                raise not_decoded(name, storage, f"a {min(statistics - _KEEP_PACKING)}")
+        statistics = self._request.statistics
+        for name, one in self._variables.items() if statistics != ["count"] else ():
+            if is_scaled(storage := storage_of(one.attrs, one.dtype)):
+                raise not_decoded(name, storage, f"their {' and '.join(statistics)}")
 
     def _attrs_of(self, name: str) -> dict[str, Any]:
         attrs = without_storage((variable := self._variables[name]).attrs)
-        if set(self._request.statistics) <= _KEEP_PACKING:
-            attrs |= storage_of({key: one for key, one in variable.attrs.items() if key != "actual_range"},
-                                variable.dtype)
+        storage = storage_of({key: one for key, one in variable.attrs.items() if key != "actual_range"}, variable.dtype)
+        if set(self._request.statistics) <= _KEEP_FILL and not is_scaled(storage):
+            attrs |= storage
         return without_epoch(attrs) if set(self._request.statistics) & {"sum", "std", "var", "count"} else attrs
 
     def _whole(self, results: Mapping[Any, Any]) -> Any:

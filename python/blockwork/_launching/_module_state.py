@@ -15,7 +15,7 @@ from typing import Any, NamedTuple
 import numpy as np
 
 from .._errors import BadInput
-from .._fingerprint._code import is_analysts
+from .._fingerprint._code import instructions, is_analysts, is_analysts_code
 from .._fingerprint._digest import _is_start_time
 from ._imported_values import _places_in_libraries
 from ._module_variables import Variables, analysts_modules, assign, digest_of_variable, is_cache, variables
@@ -53,6 +53,8 @@ class _Packer:
         self._in_libraries = _places_in_libraries(of_nan=False)
         self._left_bytes = _MAX_LARGE_BYTES
         self.shared_with_call: dict[int, Any] = {}
+        self._owners: dict[int, tuple[Any, int]] = {}  # each object that equals no copy, and the first value with it
+        self.entangled: set[int] = set()  # the ids of the values that share such an object, or an array's cells
 
     def _reference_to(self, part: Any, whole: Any) -> Any:
         if (kind := type(part)) in _WITHOUT_IDENTITY:
@@ -69,8 +71,17 @@ class _Packer:
             raise TypeError("it has an open file or the like")
         if part is not whole and id(part) in self._ids:
             return "variable", id(part)
+        if part is not whole and (kind is object or is_analysts(str(kind.__module__))) and (
+                getattr(kind, "__hash__") is object.__hash__):
+            if (owner := self._owners.setdefault(id(part), (part, id(whole)))[1]) != id(whole) in self._ids:
+                self.entangled |= {owner, id(whole)}
         if kind is np.ndarray and type(base := part.base) is np.ndarray and id(base) in self._ids and base.flags.forc:
             return "view", id(base), part.shape, part.dtype, part.ctypes.data - base.ctypes.data, part.strides
+        if kind is np.ndarray and part.flags.writeable:
+            owner = part.base if type(part.base) is np.ndarray else part
+            first, holder = self._owners.setdefault(id(owner), (part, id(whole)))
+            if first is not part and id(whole) in self._ids:  # Their copies would have no cells in common.
+                self.entangled |= {holder, id(whole)}
         return None
 
     def _pickled(self, value: Any) -> bytes:
@@ -155,6 +166,8 @@ class ModuleState:
             if id(one) not in self._values:
                 self._values[id(one)] = packer.pack(one)
             self._values[id(one)].places.append(place)
+        for key in packer.entangled & self._values.keys():
+            self._values[key] = self._values[key]._replace(pickled="it shares objects with another", is_handle=True)
         self._shared_with_call, self._left_out = packer.shared_with_call, left_out
         self._cached = {place: one.cache_info().currsize for place, one in (holders | values).items() if is_cache(one)
                         and is_analysts(str(getattr(one, "__module__", "")))}
@@ -170,14 +183,16 @@ class ModuleState:
                 if value is not own.values.get(place, self):
                     changes[place] = value
             except Exception as error:
-                if place in own.values or place in own.holders:  # Otherwise a use of it fails.
+                # What a reload has left behind cannot be loaded, and no code uses it.
+                if place in own.values or place in own.holders or isinstance(self._values[key].pickled, str):
                     lacking[place] = str(error)
-        return changes, lacking, {place for place in lacking if self._values[unpacker.differences[place]].is_handle}
+        return changes, lacking, {place for place in lacking if self._values[unpacker.differences[place]].is_handle or (
+            place not in own.values and place not in own.holders)}
 
     def _may_be_setting(self, place: Place, own: Any) -> bool:
         """Unlike what differs once the client has merely used the module: private flags, and cells that xarray read."""
-        return not (_is_start_time(own) or str(type(own).__module__).startswith("xarray.") or any(
-            str(name)[:1] == "_" != str(name)[-1:] or name in self._left_out for name in place[1:]))
+        return not (_is_start_time(own) or str(type(own).__module__).startswith("xarray.") or _is_private(place)
+                    or any(name in self._left_out for name in place[1:]))
 
     def apply(self) -> bool:
         """On a machine, once it has imported the job's modules. Returns whether it now has the client's state."""
@@ -187,14 +202,39 @@ class ModuleState:
         present = own.holders | own.values
         caches = [place for place, size in self._cached.items()
                   if is_cache(present.get(place)) and present[place].cache_info().currsize < size]
-        if not lacking and not caches:
-            for place, value in changes.items():
-                with contextlib.suppress(AttributeError, TypeError):  # Then the client cannot have set it either.
-                    assign(own.holders[place[:-1]], place[-1], value)
-        elif settings := [place for place in [*changes, *lacking]
-                          if place not in handles and self._may_be_setting(place, own.values.get(place))]:
+        settings = [place for place in [*changes, *lacking]
+                    if place not in handles and self._may_be_setting(place, own.values.get(place))]
+        traces = _traces_of_use(changes, own)
+        if traces and set(settings) <= set(traces) and not lacking:
+            return False
+        lacking |= {place: "it may say that a library is set up" for place in traces if changes[place] is True}
+        if (lacking or caches) and settings:
             raise _refusal(settings[0], lacking, caches)
-        return not lacking and not caches
+        if lacking or caches:
+            return False
+        for place, value in changes.items():
+            with contextlib.suppress(AttributeError, TypeError):  # Then the client cannot have set it either.
+                assign(own.holders[place[:-1]], place[-1], value)
+        return True
+
+
+def _is_private(place: Place) -> bool:
+    return any(str(name)[:1] == "_" != str(name)[-1:] for name in place[1:])
+
+
+def _traces_of_use(changes: dict[Place, Any], own: Variables) -> list[Place]:
+    """The changes by which the modules may have noted a set-up outside them, which a machine must do for itself.
+
+    Those are the private values that their code can change, or else the flags that it sets, if nothing else differs.
+    """
+    changed = [place for place in changes if not _is_start_time(own.values.get(place))]
+    functions = [one for one in [*own.holders.values(), *own.values.values()] if issubclass(type(one), FunctionType)]
+    assigned = {step.argval for one in (functions if changed else ()) if is_analysts_code(one)
+                for step in instructions(one.__code__) if step.opname in ("STORE_ATTR", "STORE_DEREF", "STORE_GLOBAL")}
+    if all(changes[place] is True and place[-1] in assigned for place in changed):
+        return changed
+    return [place for place in filter(_is_private, changed)
+            if place[-1] in assigned or type(changes[place]) not in _WITHOUT_IDENTITY]
 
 
 def _refusal(setting: Place, lacking: dict[Place, str], caches: list[Place]) -> BadInput:
