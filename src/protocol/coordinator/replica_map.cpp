@@ -24,14 +24,16 @@ const std::vector<MachineId>& find_in(const Holders& holders, Hash manifest) {
   return found == holders.end() ? nobody : found->second;
 }
 
+// A late heartbeat may name a replica that its machine has since deleted. To list that holder does
+// no harm, but only those that pass `is_current` let a lone survivor's input count as replicated.
 std::shared_ptr<const Commit> add_holders_to(const std::shared_ptr<const Commit>& commit,
-                                             const Holders& holders) {
+                                             const Holders& holders, const auto& is_current) {
   if (!commit) return commit;
   const auto has_grown = [&](const Shard& shard) {
     return !std::ranges::includes(shard.holders, find_in(holders, shard.manifest));
   };
   const auto has_two = [&](const Shard* part) {
-    return find_in(holders, part->manifest).size() > 1;
+    return std::ranges::count_if(find_in(holders, part->manifest), is_current) > 1;
   };
   const bool has_got_second_copy = !commit->replicated && commit->round == Round() &&
                                    std::ranges::all_of(commit->parts(), has_two);
@@ -142,7 +144,12 @@ const PeerState* ReplicaMap::peer(MachineId machine) const { return present_.at(
 
 std::shared_ptr<const Commit> ReplicaMap::with_holders(
     const std::shared_ptr<const Commit>& commit) const {
-  return add_holders_to(commit, holders_);
+  std::uint64_t newest = 0;
+  for (const PeerState* one : present_) {
+    if (one != nullptr) newest = std::max(newest, one->heartbeat->version);
+  }
+  return add_holders_to(commit, holders_,
+                        [&](MachineId one) { return peer(one)->heartbeat->version == newest; });
 }
 
 const std::vector<MachineId>& ReplicaMap::set_aside_holders(Hash manifest) const {
@@ -155,7 +162,7 @@ std::vector<MachineId> ReplicaMap::staying_set_aside_holders(Hash manifest) cons
 
 std::shared_ptr<const Commit> ReplicaMap::with_set_aside_holders(
     const std::shared_ptr<const Commit>& commit) const {
-  return add_holders_to(commit, set_aside_holders_);
+  return add_holders_to(commit, set_aside_holders_, [](MachineId /*one*/) { return true; });
 }
 
 }  // namespace bw

@@ -67,8 +67,7 @@ Duration LastingConnection::delay() {
 void LastingConnection::call(const std::function<Action()>& serve, const Action& fail) {
   world_.timeline.after(delay(), [=, this] {
     const LastingService& service = world_.lasting;
-    if (service.hung > 0 || service.hung_for == node_.machine.index)
-      return world_.timeline.after(1s, [=, this] { call(serve, fail); });
+    if (service.hung > 0) return world_.timeline.after(1s, [=, this] { call(serve, fail); });
     const bool is_down = service.down > 0 || node_.machine.cannot_reach_lasting_place > 0;
     const bool is_lost = !is_down && service.flaky > 0 && world_.random.one_in(4);
     if (is_lost && world_.random.one_in(2))
@@ -80,6 +79,8 @@ void LastingConnection::call(const std::function<Action()>& serve, const Action&
 
 void LastingConnection::write(ObjectName name, std::vector<Bytes> contents,
                               std::function<void(std::string)> done) {
+  if (world_.lasting.hung_for == node_.machine.index)
+    return world_.timeline.after(1s, [=, this] { write(name, contents, done); });
   std::string bytes;
   for (const Bytes& blob : contents) bytes += blob.text();
   world_.event("lasting:write", &node_.machine);

@@ -43,5 +43,18 @@ TEST(ReplicaMap, AddsNewHoldersToACommitAndKeepsThoseThatAreAway) {
             "m0 m1 m3");
 }
 
+TEST(ReplicaMap, ALateHeartbeatDoesNotMakeALoneSurvivorsInputReplicated) {
+  TestCluster c;
+  c.add_commit();
+  Commit input = *c.record.commit;
+  input.round = Round();
+  input.replicated = false;
+  c.record.commit = std::make_shared<Commit>(std::move(input));
+  EXPECT_TRUE(c.snapshot().replicas.with_holders(c.record.commit)->replicated);
+  c.record.version += 1;
+  for (const int machine : {0, 1, 3}) c.heartbeats[machine].version = c.record.version;
+  EXPECT_FALSE(c.snapshot().replicas.with_holders(c.record.commit)->replicated);
+}
+
 }  // namespace
 }  // namespace bw
