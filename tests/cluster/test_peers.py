@@ -5,7 +5,10 @@ import re
 import socket
 
 import pytest
+from fleets import Fleets
 from harness import BLOCKWORK, blockwork, drill_answer, wait_until, words
+from loads import Census
+from shim import FOR_EVER
 from test_datasets import JOB, delivered, needs_strace, write_days
 
 FALLBACK = "none of --peers answers"
@@ -117,3 +120,13 @@ def test_a_job_with_relays_outlives_one_and_its_only_peer(start, fault):
     outcomes = [node.outcome() for node in nodes]
     assert {outcome.get("answer") for outcome in outcomes} == {None, drill_answer(drill)}
     assert all(outcome["recoveries"] >= 1 for outcome in outcomes if outcome.get("answer"))
+
+
+@pytest.mark.known_issue("peers-refuse-a-job-that-began-on-one-machine")
+def test_peers_go_on_with_a_job_that_began_on_one_machine(jobs, port):
+    fleets = Fleets(jobs, Census(jobs.folder)).start(1)
+    fleets.advance_until(lambda status: status.get("lasting_round"))
+    fleets.vanish()
+    fleets.start(2, "--peers", f"127.0.0.3:{port}").shim.allow(FOR_EVER)
+    assert [node.wait() for node in fleets.nodes] == [0, 0], fleets.nodes[0].stderr
+    fleets.finish()

@@ -5,6 +5,7 @@ import numpy as np
 import pandas as pd
 import pytest
 import xarray as xr
+from refusals import must_not_raise
 
 import blockwork as bw
 
@@ -18,6 +19,14 @@ def test_five_axes_with_chunks_beyond_the_one_member(tmp_path, place, zlib):
     FIELD.expand_dims("member", place).to_netcdf(tmp_path / "u.nc", unlimited_dims=["member"],
                                                  encoding={"u": {"chunksizes": chunks, "zlib": zlib}})
     np.testing.assert_array_equal(bw.open(tmp_path / "u.nc", "u"), FIELD)
+
+
+@pytest.mark.known_issue("a-zarr-array-with-chunks-beyond-a-fifth-axis-is-refused")
+def test_so_is_such_an_array_of_zarr(tmp_path):
+    FIELD.expand_dims("member").to_zarr(tmp_path / "u.zarr", encoding={"u": {"chunks": (4, 2, 2, 3, 4)}},
+                                        consolidated=False)
+    with must_not_raise("its chunks reach beyond"):
+        np.testing.assert_array_equal(bw.open(tmp_path / "u.zarr", "u").values, FIELD)
 
 
 @pytest.mark.parametrize("unlimited", [[], ["time"], ["member"], ["time", "member"]], ids="+".join)
