@@ -1,5 +1,7 @@
 """`combine="mean"` weights each block by the cells that its mean has used, or refuses."""
 
+import contextlib
+
 import blockwork as bw
 import numpy as np
 import pytest
@@ -110,3 +112,13 @@ def test_that_refuses_no_mean_which_skips_the_gaps_or_is_the_same_either_way(mea
     sst[:, 0] = np.arange(49) / 4
     xr.testing.assert_allclose(bw.apply(mean, sst, whole="x", combine="nanmean", blocks={"time": count}, processes=2),
                                mean(sst))
+
+
+@pytest.mark.known_issue("a-frequency-with-masked-land-is-weighted-by-gaps")
+def test_nor_is_a_frequency_whose_land_the_function_masks_again():
+    def frequency(s):
+        return (s > 8).mean("time").where(s.notnull().any("time"))
+
+    with contextlib.suppress(bw.BadInput):
+        result = bw.apply(frequency, with_winter_ice(), combine="mean", blocks={"time": 4}, processes=2)
+        xr.testing.assert_allclose(result, frequency(with_winter_ice()))
