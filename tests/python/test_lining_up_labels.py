@@ -1,5 +1,7 @@
 """`open_labels` finds the cells of `like` by what its coordinates mean, and a census measures in one unit."""
 
+import contextlib
+
 import numpy as np
 import pandas as pd
 import pytest
@@ -50,12 +52,25 @@ def test_the_nominal_axes_of_a_bent_grid_may_get_other_values_but_no_other_order
             bw.open_labels(path, like)
 
 
-def test_a_slice_does_not_measure_files_in_different_units():
+def in_two_units():
     for day, (value, units) in enumerate([(20, "degC"), (293, "K")]):
         sea = vortex().expand_dims(time=[pd.Timestamp(2020, 1, 1 + day)])
         sea.assign(sst=xr.full_like(sea.u, value).assign_attrs(units=units)).to_netcdf(f"{day}.nc")
-    part = (whole := xr.open_mfdataset("?.nc")).sel(lon=slice(-4, 4))
+    return xr.open_mfdataset("?.nc")
+
+
+def test_a_slice_does_not_measure_files_in_different_units():
+    part = (whole := in_two_units()).sel(lon=slice(-4, 4))
     with pytest.raises(bw.BadInput, match="sst has other units in .*0.nc than in .*1.nc"):
         census(part, measure="sst")
     converted = part.assign(sst=part.sst - 273 * (whole.time > whole.time[0].values))
     assert set(census(converted, measure=["sst", "zos"]).sst_mean) == {20}
+    for times, value in (slice(0, 1), 20), ([1], 293):
+        assert set(census(whole.isel(time=times), measure="sst").sst_mean) == {value}
+
+
+@pytest.mark.known_issue("a-masked-variable-is-measured-in-mixed-units")
+def test_nor_does_a_dataset_that_was_masked():
+    whole = in_two_units()
+    with contextlib.suppress(bw.BadInput):
+        assert census(whole.assign(sst=whole.sst.where(whole.lat < 19)), measure="sst").sst_mean.nunique() == 1

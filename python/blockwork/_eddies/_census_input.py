@@ -23,6 +23,7 @@ from .._reading._packing import LEAST_FILL, PACKING, holds_fill
 from .._reading._places import places_of
 from .._reading._retries import repeated
 from .._reading._script_input import ScriptInput
+from .._reading._stored_labels import _paths_in
 from .._reading._xarray import name_of
 
 # Those of the cells, whatever a field names, as in `find_known_grid` in libs/grids/stagger.cpp.
@@ -92,8 +93,8 @@ def input_for(dataset: Any, options: dict[str, Any], rereadable: Iterable[Any]) 
             if not options.get("land_is_marked"):
                 _refuse_lost_land(dataset, field, description)
         for name in options.get("measure") or ():
-            if script.reader.files.selections_in(dataset[name])[0]:  # so the script has converted nothing
-                _refuse_mixed_measure(dataset, name)
+            if view := script.reader.files.selections_in(dataset[name])[0]:  # so the script has converted nothing
+                _refuse_mixed_measure(dataset, name, _paths_in(view))
         _versions.warn_if_untested()
         description.chosen_coordinates = model.coordinate_names()
         time_axes = {name: model.dimensions(at)[0] for at, name in enumerate(model.field_names())}
@@ -260,9 +261,10 @@ def _refuse_mixed_units(dataset: Any, field: Any) -> None:
                        "one of the files; or if you have converted it in the script, call .load() first")
 
 
-def _refuse_mixed_measure(dataset: Any, name: str) -> None:
-    """As `_refuse_mixed_units`, for a variable of any quantity."""
-    known = [(path, units) for path, units in _units_in_files(dataset, name) if units.strip()]
+def _refuse_mixed_measure(dataset: Any, name: str, read: set[str]) -> None:
+    """As `_refuse_mixed_units`, for any quantity. `read` has the files or Zarr arrays from which it takes cells."""
+    read = read | set(map(os.path.dirname, read))
+    known = [(path, units) for path, units in _units_in_files(dataset, name) if units.strip() and path in read]
     for path, units in known[1:]:
         if not _engine.same_units(units.strip(), known[0][1].strip()):
             raise BadInput(f"{name} has other units in {known[0][0]} than in {path}. Convert one of the files; or if "
