@@ -12,4 +12,4 @@ Group: input. Kind: wrong answer. Rank: 2. State: fixed.
 
 **Cost.** The script opens each file once more if the dates lie beside the axis, as it already did for the axis itself. A Dataset with a grid mapping that its files lack is read through xarray.
 
-**Test.** `test_census_dates_and_poles.py::test_dates_that_the_script_puts_beside_the_axis_count`, and the next
+**Test.** `test_census_dates_and_poles.py::test_dates_that_the_script_puts_beside_the_axis_count`, and the next two

@@ -8,7 +8,7 @@ Group: library. Kind: wrong answer. Rank: 4. State: fixed.
 
 **Cause.** xarray decodes such an epoch through cftime. [The earlier fix](an-append-returns-dates-a-second-early.md) mended only what an append decodes in memory.
 
-**Fix.** One decoder, `_date_coder.py`, serves all Gregorian dates of NumPy that are stored as reals. It replaces `Encoding.rounded`.
+**Fix.** One decoder, `_date_coder.py`, serves all Gregorian dates of NumPy that are stored as reals. It replaces `Encoding.rounded`. A check of it found a map in hours still 8 µs off; a map of seconds now comes back in seconds.
 
 **Cost.** Such dates are counted in Python's integers as they are read, as they already were when written. xarray alone still cannot read a NaT with that epoch, even in its own files.
 

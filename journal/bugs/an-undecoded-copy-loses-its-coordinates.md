@@ -8,6 +8,6 @@ Group: library. Kind: wrong answer. Rank: 2. State: fixed.
 
 **Cause.** That attribute was made anew, from xarray's coordinates alone.
 
-**Fix.** One function makes it for the blocks and for small results. It also keeps those names of the input's attribute that the output has on fitting dimensions.
+**Fix.** One function makes it for the blocks and for small results. It also keeps those names of the input's attribute that the output has on fitting dimensions. Its first version raised a `ValueError` for an attribute of that name that held numbers.
 
 **Test.** `test_census_of_copies.py::test_a_copy_names_coordinates_that_xarray_has_not_decoded`

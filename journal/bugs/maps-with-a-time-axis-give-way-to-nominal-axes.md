@@ -10,6 +10,6 @@ Group: input. Kind: wrong answer. Rank: 2. State: fixed.
 
 **Fix.** Both look at its first plane. Maps with leading axes of length 1 are used.
 
-**Cost.** A file with such maps for several snapshots is refused, since the engine reads no coordinate that may move. `bw.census` takes its Dataset, and compares the maps.
+**Cost.** A file with such maps for several snapshots is refused, since the engine reads no coordinate that may move. `bw.census` takes its Dataset, and compares the maps. With `x=`, or without 1-D axes, that Dataset must first be loaded, as before.
 
 **Test.** `test_census_of_copies.py::test_maps_with_an_axis_of_time_do_not_give_way_to_nominal_axes`

@@ -42,6 +42,12 @@ def test_dates_that_the_script_puts_beside_the_axis_count(stored):
     assert_has_the_gap(census(xr.open_dataset("run.nc").assign_coords(date=("time", WITH_A_GAP))))
 
 
+@pytest.mark.parametrize("opener", [xr.open_dataset, xr.load_dataset])
+def test_also_beside_a_plain_variable_with_other_dates(opener):
+    steady_vortex().assign(ocean_time=("time", pd.date_range("1900", periods=4))).to_netcdf("run.nc")
+    assert_has_the_gap(census(opener("run.nc").assign_coords(date=("time", WITH_A_GAP))))
+
+
 def test_so_does_a_pole_that_it_corrects():
     ocean = steady_vortex("rlon", "rlat").assign_coords(time=WITH_A_GAP)
     ocean.rlon.attrs = dict(units="degrees", standard_name="grid_longitude")

@@ -35,6 +35,11 @@ def test_a_copy_names_coordinates_that_xarray_has_not_decoded(opened, output, ap
     assert_is_on_its_maps(output)
 
 
+def test_an_attribute_of_that_name_that_holds_numbers_does_no_harm():
+    mooring = xr.DataArray([1., 2.], name="u", attrs={"coordinates": np.array([54.2, 7.9])})
+    assert list(bw.compute(mooring, "copy.nc", processes=1).values) == [1, 2]
+
+
 def test_maps_with_an_axis_of_time_do_not_give_way_to_nominal_axes():
     days = [mom5().isel(time=[day]) for day in range(3)]
     xr.concat(days[:1], "time", coords="all").to_netcdf("one.nc")

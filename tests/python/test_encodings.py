@@ -346,12 +346,12 @@ def test_dates_that_are_stored_as_reals_do_not_come_back_a_second_early(units):
 
 
 @pytest.mark.parametrize("output", ["onset.nc", "onset.zarr"])
-@pytest.mark.parametrize("epoch", ["0001", "1950"])
-def test_nor_does_a_map_of_them_which_also_keeps_its_gaps(epoch, output):
-    dates = (np.datetime64("2020-01-01", "s") + 3600 * np.arange(24)).reshape(4, 6)
+@pytest.mark.parametrize("units", ["days since 0001", "hours since 0001", "days since 1950"])
+def test_nor_does_a_map_of_them_which_also_keeps_its_gaps(units, output):
+    dates = (np.datetime64("2020-01-01", "s") + 1200 * np.arange(24)).reshape(4, 6)
     dates[0] = dates[-1, -1] = "NaT"
     onset = bw.compute(xr.DataArray(dates, dims=("y", "x")).chunk(y=1), output, processes=1,
-                       encoding={"units": f"days since {epoch}-01-01", "calendar": "standard", "dtype": "f8"})
+                       encoding={"units": f"{units}-01-01", "calendar": "standard", "dtype": "f8"})
     np.testing.assert_array_equal(onset, dates)
     assert bw.reduce(onset.isnull(), "sum", processes=1) == 7
 

@@ -225,7 +225,7 @@ class Append:
                 encodings[name] = self._encodings[name]
             new = self._part.variables[name]
             variables[name].encoding = variables[name].encoding | {"coordinates": " ".join(
-                str(known.get("coordinates") or "") for known in (one.record.attrs, new.attrs, new.encoding))}
+                str(known.get("coordinates", "")) for known in (one.record.attrs, new.attrs, new.encoding))}
         return self._dataset_of(variables), encodings
 
     def _joined_in_memory(self, name: Hashable) -> Any:

@@ -89,7 +89,10 @@ def dates_beside_axes(dataset: Any, fields: Collection[str]) -> dict[str, Any]:
     dates = {name: one for name, one in variables.items() if one.ndim < 2 and _holds_dates(one)}
     undated = {(axis,) for field in fields for axis in variables[field].dims[:-2] if axis not in dates}
     lacks_dates = any(dates.keys().isdisjoint(variables[field].dims) for field in fields)
-    return {name: one for name, one in dates.items() if one.dims in undated or (lacks_dates and one.size == 1)}
+    # A coordinate that the script has made overrules a plain variable.
+    assigned = {one.dims for name, one in dates.items() if name in dataset.coords and "dtype" not in one.encoding}
+    return {name: one for name, one in dates.items() if (one.dims in undated or (lacks_dates and one.size == 1))
+            and (name in dataset.coords or one.dims not in assigned)}
 
 
 def open_file(path: str, **options: Any) -> Any:

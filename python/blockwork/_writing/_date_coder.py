@@ -24,7 +24,8 @@ def _dates(stored: Any, units: str, calendar: str, time_unit: Any, has_whole_sec
         dates = dates + np.rint(lacking_ns / tick_ns(dates.dtype)).astype(int)
     elif has_whole_seconds and dates.dtype.kind == "M":
         seconds = (dates + np.timedelta64(500, "ms")).astype("M8[s]")
-        dates = np.where((clock.count(seconds) / unit_ns).astype(float) == filled, seconds, dates)
+        is_whole = (clock.count(seconds) / unit_ns).astype(float) == filled
+        dates = seconds.astype(f"M8[{time_unit}]") if is_whole.all() else np.where(is_whole, seconds, dates)
     return np.where(is_missing, np.datetime64("NaT", "s"), dates).reshape(np.shape(stored))
 
 

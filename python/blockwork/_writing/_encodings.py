@@ -29,7 +29,7 @@ def coordinates_attribute(name: Hashable, variables: Variables, coords: Collecti
     """It lists xarray's coordinates, and those of the variable's file that are mere variables to xarray, as they are
     with decode_cf=False or after reset_coords."""
     variable = variables[name]
-    named = str((variable.encoding | variable.attrs).get("coordinates") or "").split()
+    named = str((variable.encoding | variable.attrs).get("coordinates", "")).split()
     listed = sorted(str(other) for other, one in variables.items() if (other in coords or other in named)
                     and other != name and one.dims != (other,) and set(one.dims) <= set(variable.dims))
     return {"coordinates": " ".join(listed)} if listed and name not in coords else {}

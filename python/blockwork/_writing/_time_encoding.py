@@ -142,7 +142,7 @@ class TimeEncoding(Encoding):
         if dtype.kind == "m":
             self.attrs["dtype"], self.decoding["decode_timedelta"] = dtype.name, True
         elif (dtype.kind, self.dtype.kind) == ("M", "f") and canonical(self.attrs["calendar"]) in GREGORIAN:
-            has_whole_seconds = counts.size > 0 and not any(counts % 10**9)
+            has_whole_seconds = not any(counts % 10**9) if counts.size else dtype == "M8[s]"
             self.decoding["decode_times"] = DateCoder(np.datetime_data(dtype)[0], has_whole_seconds)
         else:
             options: Any = {"use_cftime": True} if dtype == object else {"time_unit": np.datetime_data(dtype)[0]}
