@@ -42,6 +42,18 @@ After the third fixes, the median of `synthetic` was 7% higher, but the ranges o
 | `tiny` | 5.24, 5.26, 5.20 | 4.83, 5.21, 4.23 |
 | `trivial` | 0.09, 0.09, 0.09 | 0.08, 0.09, 0.08 |
 
+After the fourth fixes the whole took 56.7 s against 58.8, and no difference is larger than the spread. The second pair of runs waited 12 s for processors. The repairs after 66cea6f3 were not timed.
+
+| seconds | 66255f74 | 66cea6f3 |
+| --- | --- | --- |
+| `synthetic` | 21.72, 24.24, 23.80 | 21.91, 25.30, 22.73 |
+| `rows` | 3.06, 3.45, 2.97 | 3.08, 3.26, 3.04 |
+| `deflated` | 1.91, 2.25, 1.85 | 1.91, 2.11, 1.84 |
+| `zarr` | 2.10, 2.23, 1.97 | 2.06, 2.17, 2.04 |
+| `commits` | 11.52, 13.65, 12.54 | 12.55, 14.09, 12.66 |
+| `tiny` | 4.60, 5.58, 5.22 | 4.85, 5.15, 4.22 |
+| `trivial` | 0.07, 0.09, 0.08 | 0.08, 0.09, 0.08 |
+
 One catalog differs on purpose. In `rows`, 55 of 11.9 million eddies have another `polarity`, since [that of an eddy on the equator](bugs/polarity-on-the-equator-depends-on-the-blocks.md) no longer depends on rounding.
 All 55 lie within 1.2e-13 degrees of it, and every other column is equal. So each build's catalogs were compared only with its own first.
 

@@ -207,6 +207,8 @@ This page says what has become of each. Where it says that no fix is possible, t
 | `Forked::end` (40fc49b6), and a second outcome beside the last words (5f2e2d4a) | Each has a unit test now, which failed 3 times of 3 without its fix: `Forked.AReaderThatLacksACoreToDieOnIsNotLeftBehind` and `LastWords.NoThreadGoesOnFromItsLaunchWhileAnotherSaysThem`. |
 | `tests/cluster` on a busy host | No failure in 1,038 tests, which are half of it, nor in the 64 of `test_partitions.py`. The rest was not run that way. |
 | E19 | Open, with its test, which has a second case now. No fix was built. Its page has what each `--commit` saves, and what a copy before each callback would cost. |
+| **At 414b292c** | |
+| resuming: two nodes are killed in a loop of `compute(append_dim=)` | `blockwork resume` went on in 48 of 48 trials. The same `blockwork node` command was refused in 3 of 18, and that is fixed: `the-same-command-is-refused-just-after-an-append.md` |
 
 ## Not tried yet
 
@@ -215,5 +217,4 @@ These were seen once, or follow from the code, but no test reproduces them relia
 | where | what you would see |
 | --- | --- |
 | losses | One trial on 44 machines, on a badly overloaded host, stayed paused. The same seed had passed before. |
-| resuming | Two nodes were killed in a loop of `compute(append_dim=)` that repeats a call, and both resumes exited with 2. That was so in 3 of 10 runs at 928a3d6a, and in none of 9 on later code. The cause was not found. |
 | buckets | `test_valid_keys_outlast_a_failed_renewal` failed once at a load of 130, and then passed 36 times. Its keys last 8 s, and had probably expired when their renewal failed. |

@@ -5,7 +5,7 @@ the attempts that failed, its test, what a reviewer tried against the fix, and t
 and by how likely a user is to meet it.
 The open ones are the [known issues](../../README.md#known-issues). `tools/bug_index.py` writes this page.
 
-Of 1037 bugs, 998 are fixed and 39 are open.
+Of 1080 bugs, 1043 are fixed and 37 are open.
 
 ## A replica counts only on evidence, and a job is done only when its own output is published
 
@@ -13,6 +13,7 @@ Of 1037 bugs, 998 are fixed and 39 are open.
 | --- | --- | --- | --- |
 | [A restored ledger that has the last commit is refused if it lacks a later recovery](a-restored-ledger-with-the-last-commit-is-refused.md) | broken promise | 3 | open |
 | [A holder that the user has declared stopped can still overwrite a file of `finish`](a-holder-that-was-declared-stopped-overwrites-a-file-of-finish.md) | wrong answer | 4 | open |
+| [`--from-start` leaves the lasting copy of a script's later job](from-start-leaves-the-lasting-copy-of-a-later-job.md) | lesser fault | 4 | open |
 | [A finished job that was run again on new machines exited with 0 and wrote nothing](a-job-that-is-run-again-exits-0-with-no-output.md) | wrong answer | 1 | fixed |
 | [A moment in which the stores cannot be found loses the commit](a-moment-of-stale-handles-loses-the-commit.md) | lost data | 1 | fixed |
 | [A resume without its ledger deleted a result that had not been delivered](absent-ledger-deletes-an-undelivered-result.md) | lost data | 1 | fixed |
@@ -31,6 +32,7 @@ Of 1037 bugs, 998 are fixed and 39 are open.
 | [A commit that was set aside is taken up again from a copy that was never synced](a-commit-is-taken-up-again-from-an-unsynced-copy.md) | broken promise | 2 | fixed |
 | [One death between two jobs stopped a script on two machines](a-death-between-two-jobs-stops-a-script.md) | hang | 2 | fixed |
 | [A holder that had been given up on woke, and removed staged pieces that the commit covered](a-holder-that-wakes-removes-the-pieces-of-the-commit.md) | lost data | 2 | fixed |
+| [A job for one machine never committed again once it had moved to another](a-job-of-one-node-never-commits-on-another.md) | broken promise | 2 | fixed |
 | [A sound disk that needed over 30 s to read one shard counted as hung](a-large-shard-looks-like-a-hung-disk.md) | broken promise | 2 | fixed |
 | [A new fleet gave up a lasting copy that it was still downloading](a-lasting-copy-is-dropped-while-it-is-downloaded.md) | broken promise | 2 | fixed |
 | [A lasting copy is never made over a slow link to its bucket](a-lasting-copy-is-never-made-over-a-slow-link.md) | broken promise | 2 | fixed |
@@ -39,6 +41,8 @@ Of 1037 bugs, 998 are fixed and 39 are open.
 | [A machine that has run out of time leaves with status 0, though its disk is still needed](a-leaver-that-is-out-of-time-takes-a-needed-copy-along.md) | lost data | 2 | fixed |
 | [A result that was lost before it was delivered stranded a commit that was still whole](a-lost-result-strands-a-whole-commit.md) | lost data | 2 | fixed |
 | [A piece of output that a file server or an object store had lost was not made again](a-lost-staged-piece-is-not-made-again.md) | lost data | 2 | fixed |
+| [One machine without the mount spoiled every lasting copy](a-machine-without-the-mount-spoils-every-lasting-copy.md) | lost data | 2 | fixed |
+| [A new machine with a full disk deleted the lasting copy](a-new-machine-with-a-full-disk-deletes-the-lasting-copy.md) | lost data | 2 | fixed |
 | [`--commit auto` made no commit in a loop whose blocks do not wait for each other](auto-never-commits-a-loop-without-messages.md) | broken promise | 2 | fixed |
 | [Crafted states with one hash replaced each other](crafted-states-with-one-hash-replace-each-other.md) | wrong answer | 2 | fixed |
 | [A failed read during a compaction dropped a live blob](failed-read-during-compaction-drops-a-blob.md) | lost data | 2 | fixed |
@@ -88,9 +92,12 @@ Of 1037 bugs, 998 are fixed and 39 are open.
 | [A restored ledger was accepted if it lacked only the last half second](restored-ledger-is-accepted-within-the-copys-lag.md) | lost data | 3 | fixed |
 | [Under Slurm, a resume without the result's only holder failed, though the commit was there](slurm-ends-a-resume-before-it-gives-up-a-result.md) | lost data | 3 | fixed |
 | [A loss of power brought back the staging area of a finished job](staging-area-comes-back-after-a-loss-of-power.md) | broken promise | 3 | fixed |
+| [Two machines without the mount made a fleet drop a sound lasting copy](two-machines-without-the-mount-drop-a-sound-lasting-copy.md) | lost data | 3 | fixed |
 | [Two `blockwork restart` for one pause drop a sound lasting copy](two-restarts-at-once-drop-a-sound-lasting-copy.md) | lost data | 3 | fixed |
 | [Under Slurm, a result's only holder that is resumed without its store strands the commit](under-slurm-a-lost-shared-store-strands-the-commit.md) | lost data | 3 | fixed |
 | [A coordinator that waited for a second store kept out two machines that could have begun](waiting-coordinator-keeps-out-two-that-could-begin.md) | hang | 3 | fixed |
+| [A late heartbeat passed for the second copy of input that cannot be read again](a-late-heartbeat-passes-for-a-second-copy-of-the-input.md) | broken promise | 4 | fixed |
+| [A resume after a kill was taken for the word that a stalled holder is stopped](a-resume-after-a-kill-is-taken-for-the-word-that-a-holder-is-stopped.md) | wrong answer | 4 | fixed |
 | [A coordinator that wakes from a stall may end the job with one copy of its result](a-stalled-coordinator-ends-with-one-copy-of-the-result.md) | lesser fault | 4 | fixed |
 | [A status that is still on its way shortens the wait before a redo](a-status-on-its-way-shortens-the-wait-before-a-redo.md) | failed check | 4 | fixed |
 | [The lasting copy stays if the publisher dies just after publishing](the-lasting-copy-stays-if-the-publisher-dies.md) | broken promise | 5 | fixed |
@@ -101,7 +108,7 @@ Of 1037 bugs, 998 are fixed and 39 are open.
 | --- | --- | --- | --- |
 | [A new or remote store is refused if the script has changed its dates and let go of the Dataset](a-new-store-with-dates-of-the-scripts-own-is-refused.md) | broken promise | 3 | open |
 | [A replaced store passes if the script has reduced its dates away, and kept nothing that has them](a-replaced-store-passes-if-nothing-remembers-its-dates.md) | unnoticed change | 3 | open |
-| [Python reads another object in place of one whose key has brackets](a-url-with-brackets-is-expanded-twice.md) | wrong answer | 5 | open |
+| [A Zarr array of five axes is refused if its chunks reach beyond the axis of length 1](a-zarr-array-with-chunks-beyond-a-fifth-axis-is-refused.md) | broken promise | 4 | open |
 | [After a killed append, a store in a bucket is refused if xarray has opened it](an-unsettled-store-is-refused-through-xarray.md) | broken promise | 5 | open |
 | [After arithmetic or a renaming, the census took nominal axes, or another field's map, for the grid](a-computed-dataset-falls-back-to-nominal-axes.md) | wrong answer | 1 | fixed |
 | [A pool reads the file that has replaced an open one](a-pool-reads-the-file-that-replaced-an-open-one.md) | wrong answer | 1 | fixed |
@@ -138,6 +145,7 @@ Of 1037 bugs, 998 are fixed and 39 are open.
 | [A replaced forecast got the old dates, if those were no dimension](a-forecast-with-steps-gets-the-old-dates.md) | wrong answer | 2 | fixed |
 | [A grid in which no cell had a position gave an empty catalog](a-grid-without-positions-gives-an-empty-catalog.md) | wrong answer | 2 | fixed |
 | [A script took unchanged input for changed after a job that only one machine had survived](a-job-after-one-survivor-calls-its-input-changed.md) | broken promise | 2 | fixed |
+| [The census ignored dates or a pole that the script had corrected](a-lazy-dataset-gets-the-dates-and-pole-of-its-file.md) | wrong answer | 2 | fixed |
 | [A machine is given the header of an output's earlier edition](a-machine-is-given-the-header-of-an-earlier-edition.md) | wrong answer | 2 | fixed |
 | [The census used the first day's mask for all days, if each had its own file](a-mask-in-daily-files-is-that-of-the-first-day.md) | wrong answer | 2 | fixed |
 | [After `ds.uo * ds.mask`, the census turned velocities twice, or took centimetres for metres](a-masked-dataset-is-turned-twice.md) | wrong answer | 2 | fixed |
@@ -149,6 +157,7 @@ Of 1037 bugs, 998 are fixed and 39 are open.
 | [A mask that ran the other way was applied by index](a-reversed-mask-is-applied-by-index.md) | wrong answer | 2 | fixed |
 | [A rewritten store passed beneath some formulas, although its Dataset was kept](a-rewritten-store-passes-beneath-a-formula.md) | wrong answer | 2 | fixed |
 | [A short first step in time ended all tracks](a-short-first-step-ends-all-tracks.md) | wrong answer | 2 | fixed |
+| [A sliced or loaded Dataset lost its dates, and tracks crossed a gap](a-sliced-dataset-loses-dates-that-are-no-coordinate.md) | wrong answer | 2 | fixed |
 | [A fold was not seen after a stride, or along a column](a-thinned-or-transposed-fold-is-not-seen.md) | wrong answer | 2 | fixed |
 | [With an older xarray, a replaced store gave new cells under old dates](an-older-xarray-gets-the-old-dates.md) | wrong answer | 2 | fixed |
 | [A replaced store went unnoticed beneath a graph that was optimized or inlined](an-optimized-graph-hides-its-input.md) | wrong answer | 2 | fixed |
@@ -181,6 +190,7 @@ Of 1037 bugs, 998 are fixed and 39 are open.
 | [A corrected file with its old size and time was mixed with the old one](input-of-the-same-size-and-time-is-mixed.md) | wrong answer | 2 | fixed |
 | [Input that xarray or Zarr read after loading could change unseen](input-that-its-library-reads-after-loading-is-mixed.md) | wrong answer | 2 | fixed |
 | [A replaced store or file that only its own library can read got the old dates](input-that-the-engine-cannot-read-gets-the-old-dates.md) | wrong answer | 2 | fixed |
+| [Maps with an axis of time gave way to MOM5's nominal axes](maps-with-a-time-axis-give-way-to-nominal-axes.md) | wrong answer | 2 | fixed |
 | [An anomaly had the mean of one version of a store and the cells of another](mean-before-the-job-is-of-another-version.md) | wrong answer | 2 | fixed |
 | [`--measure` refused a map that the grid file had too](measure-refuses-a-map-in-several-files.md) | broken promise | 2 | fixed |
 | [`ModelGrid` took the north fold for an edge](model-grid-takes-the-fold-for-an-edge.md) | wrong answer | 2 | fixed |
@@ -195,6 +205,7 @@ Of 1037 bugs, 998 are fixed and 39 are open.
 | [A short coordinate in a Zarr store cut the field](short-zarr-coordinate-cuts-the-field.md) | wrong answer | 2 | fixed |
 | [A file server that stopped during a listing held the job for ever](stalled-listing-of-a-store-hangs-the-job.md) | hang | 2 | fixed |
 | [The census took months for levels, and depth for x or for time](the-census-takes-axes-for-what-they-say-they-are-not.md) | wrong answer | 2 | fixed |
+| [The census took land for water in a NetCDF file of `compute`](the-census-takes-land-for-water-in-a-file-of-compute.md) | wrong answer | 2 | fixed |
 | [The check for a replaced remote file hung for ever after a 503](the-check-for-a-replaced-file-hangs-after-a-503.md) | hang | 2 | fixed |
 | [`tracks` scaled a packed catalog twice](tracks-scales-a-packed-catalog-twice.md) | wrong answer | 2 | fixed |
 | [`u` and `v` of different regions were paired](u-and-v-of-different-regions-are-paired.md) | wrong answer | 2 | fixed |
@@ -296,6 +307,7 @@ Of 1037 bugs, 998 are fixed and 39 are open.
 | [`link/../x.nc` named another file than it does for the system](two-dots-after-a-link-name-another-file.md) | wrong answer | 3 | fixed |
 | [Uneven levels, of which one was empty, were refused as an outer join](uneven-levels-are-taken-for-an-outer-join.md) | broken promise | 3 | fixed |
 | [An array of a Zarr store is dropped if it lies behind a link that leads nowhere](a-zarr-array-behind-a-dead-link-is-dropped.md) | wrong answer | 4 | fixed |
+| [Python read another object in place of one whose key has brackets](a-url-with-brackets-is-expanded-twice.md) | wrong answer | 5 | fixed |
 
 ## A file is replaced only if a job wrote it, and all outputs are published or none
 
@@ -359,6 +371,7 @@ Of 1037 bugs, 998 are fixed and 39 are open.
 | [Tombstones that a server cannot remove make a store unreadable](tombstones-that-stay-make-a-store-unreadable.md) | broken promise | 2 | fixed |
 | [Two jobs at once left some outputs of each, and both exited with 0](two-jobs-mix-their-outputs.md) | wrong answer | 2 | fixed |
 | [A damaged file of a Parquet folder is published if it has its size and time](a-damaged-parquet-file-is-published.md) | wrong answer | 3 | fixed |
+| [A job whose directory lies in its output fails only after its work](a-directory-in-the-jobs-output-is-refused-late.md) | lesser fault | 3 | fixed |
 | [A failed write while NetCDF closed a file crashed the writer](a-failed-write-while-netcdf-closes-crashes-the-writer.md) | crash | 3 | fixed |
 | [In C++, a field that is declared with the attributes of a packed variable is unpacked twice](a-field-written-in-cpp-is-unpacked-twice.md) | wrong answer | 3 | fixed |
 | [A policy that forbids only the output's own key is noticed only when the job is done](a-forbidden-key-is-noticed-only-at-the-end.md) | lesser fault | 3 | fixed |
@@ -409,11 +422,13 @@ Of 1037 bugs, 998 are fixed and 39 are open.
 | [A copy that a server finishes two jobs late changes a store in a bucket](slow-copy-lands-on-a-later-store.md) | wrong answer | 3 | fixed |
 | [Some written numbers are still hidden or rounded by readers](some-written-numbers-are-hidden-or-rounded-by-readers.md) | wrong answer | 3 | fixed |
 | [A published output in stripes is not written again if its writer is resumed after the other machines](stripe-holders-leave-before-a-late-writer.md) | broken promise | 3 | fixed |
+| [If the writer of `compute(append_dim=)` dies just after it has published, the script fails](the-death-of-an-appends-writer-fails-the-script.md) | broken promise | 3 | fixed |
 | [Tombstones spoiled an array that `finish` added to a store in a bucket](tombstones-spoil-an-array-that-finish-adds.md) | crash | 3 | fixed |
 | [Two outputs that are one file fail only after the job has run](two-outputs-behind-a-link-fail-late.md) | broken promise | 3 | fixed |
 | [Two runs with one secret removed each other's drafts for ever](two-runs-with-one-secret-remove-each-others-drafts.md) | hang | 3 | fixed |
 | [A field that is written with the `attrs` of a packed variable is unpacked twice](written-field-is-unpacked-twice.md) | wrong answer | 3 | fixed |
 | [An append in a bucket takes the rows of another record](an-append-in-a-bucket-takes-the-rows-of-another-record.md) | lost data | 4 | fixed |
+| [A late day is appended out of order if its date is not decoded, or lies beside the dimension](undecoded-dates-are-appended-out-of-order.md) | broken promise | 4 | fixed |
 | [A CSV in a bucket is published without a note that is too long](a-csv-in-a-bucket-loses-a-long-note.md) | broken promise | 5 | fixed |
 | [A Parquet catalog that begins before 1582 cannot be extended past that year](a-parquet-record-cannot-be-extended-past-1582.md) | broken promise | 5 | fixed |
 | [Parquet in a bucket cannot be extended if its name ends in a slash](parquet-with-a-closing-slash-is-not-extended.md) | broken promise | 5 | fixed |
@@ -422,17 +437,16 @@ Of 1037 bugs, 998 are fixed and 39 are open.
 
 | bug | kind | rank | state |
 | --- | --- | --- | --- |
-| [A pool refuses a waiting call if a hard link to a loaded library is made or removed](a-hard-link-to-a-library-refuses-a-waiting-call.md) | lesser fault | 3 | open |
 | [A pool computes afresh what the client has in a cache](a-pool-computes-what-the-client-has-cached.md) | wrong answer | 3 | open |
-| [A pool misses a setting that is read indirectly, if its module also holds other state](a-pool-misses-a-setting-beside-a-large-table.md) | wrong answer | 3 | open |
-| [A set in a wrapped or fused task of Dask has another order on a pool](a-set-in-a-wrapped-task-has-another-order-on-a-pool.md) | wrong answer | 3 | open |
+| [A pool misses some settings that a job reaches only indirectly](a-pool-misses-a-private-setting.md) | wrong answer | 3 | open |
 | [A set of strings that a callback makes itself has another order on a pool, and in a resume](a-set-that-a-callback-makes-has-another-order.md) | unnoticed change | 3 | open |
 | [An undeclared file that is edited during a launch is not noticed](an-undeclared-file-that-is-edited-during-a-launch-is-not-noticed.md) | unnoticed change | 3 | open |
 | [A resume confuses two jobs with one fingerprint if the program skips the first](jobs-with-one-fingerprint-are-confused-if-one-is-skipped.md) | wrong answer | 3 | open |
+| [A call on the lazy result of one whose output is Zarr in a bucket is not closed](a-call-on-a-result-in-a-bucket-is-not-closed.md) | broken promise | 4 | open |
 | [A call on variables in the order of a set is not resumed](a-call-on-variables-in-the-order-of-a-set-is-not-resumed.md) | broken promise | 4 | open |
-| [A pool gives other last bits for a field of a packed record](a-pool-aligns-a-field-of-a-packed-record.md) | broken promise | 4 | open |
-| [A pool refuses a helper that Numba has compiled for a caller outside the job](a-pool-refuses-a-helper-that-was-compiled-for-another-caller.md) | broken promise | 4 | open |
+| [A pool refuses a job for a module's variable that it does not use](a-pool-refuses-a-job-for-an-unused-variable.md) | lesser fault | 4 | open |
 | [A resume takes an unchanged job of some loops for another](a-resume-takes-a-job-of-some-loops-for-another.md) | broken promise | 4 | open |
+| [Machines with `--peers` refuse a job that began on one, if its input is on a local disk](peers-refuse-a-job-that-began-on-one-machine.md) | broken promise | 4 | open |
 | [Only one machine knew which file a finished job had read, and another gave the old result](a-finished-jobs-notes-were-known-to-one-machine.md) | wrong answer | 1 | fixed |
 | [A resume gives a job the result of one that the script has skipped](a-job-gets-the-result-of-a-skipped-one.md) | wrong answer | 1 | fixed |
 | [A machine whose ledger is mounted late passes for one of the first launch](a-late-mount-gives-the-ticket-of-the-first-launch.md) | wrong answer | 1 | fixed |
@@ -476,6 +490,7 @@ Of 1037 bugs, 998 are fixed and 39 are open.
 | [A pool ignores `np.errstate` in a call of the library](a-pool-ignores-the-clients-settings.md) | broken promise | 2 | fixed |
 | [A pool misses a module's setting that is read by `getattr`](a-pool-misses-a-setting-that-is-read-by-getattr.md) | wrong answer | 2 | fixed |
 | [A pool repeats the draws of a generator that a script gave to a module, or that has no name](a-pool-repeats-the-draws-of-a-generator-that-it-cannot-place.md) | wrong answer | 2 | fixed |
+| [A resume ignores the groups of `reduce`, and other cells that the script reads](a-resume-ignores-the-groups-of-reduce.md) | wrong answer | 2 | fixed |
 | [Under Slurm, a resume gives one member of an ensemble the result of another](a-resume-under-slurm-gives-a-member-the-result-of-another-folder.md) | wrong answer | 2 | fixed |
 | [A machine that returned stopped a sound script, for a change after its job had finished](a-returning-machine-stops-a-script-for-a-later-change.md) | broken promise | 2 | fixed |
 | [A sampled state was written past the end of its buffer](a-sampled-state-overruns-its-buffer.md) | crash | 2 | fixed |
@@ -525,10 +540,13 @@ Of 1037 bugs, 998 are fixed and 39 are open.
 | [A backup that was unpacked over a later start let a resume mix old and new](a-backup-unpacked-over-a-later-start-mixes-old-and-new.md) | wrong answer | 3 | fixed |
 | [What a script caches or exports about one launch refuses a resume](a-cached-or-exported-fact-of-one-launch-refuses-a-resume.md) | broken promise | 3 | fixed |
 | [A callback failed if it wrote its environment as YAML](a-callback-cannot-dump-its-environment.md) | crash | 3 | fixed |
+| [A coordinate of text keeps a call from being closed](a-coordinate-of-text-keeps-a-call-from-being-closed.md) | broken promise | 3 | fixed |
 | [A machine takes its own copy for a change, if that was staged after another machine had started](a-copy-that-is-staged-late-is-taken-for-a-change.md) | broken promise | 3 | fixed |
 | [A job whose callback names a `dask.delayed` could not be resumed](a-delayed-call-has-another-fingerprint-each-time.md) | broken promise | 3 | fixed |
 | [A file from the second before the script began could vanish unnoticed](a-file-from-just-before-the-script-may-vanish.md) | wrong answer | 3 | fixed |
 | [Several machines refuse a job that began on one, if its input is on a local disk](a-fleet-refuses-a-job-that-began-on-one-machine.md) | broken promise | 3 | fixed |
+| [A pool refuses a waiting call if a hard link to a loaded library is made or removed](a-hard-link-to-a-library-refuses-a-waiting-call.md) | lesser fault | 3 | fixed |
+| [A helper of Numba inherits another `fastmath` on a pool](a-helper-inherits-another-fastmath-on-a-pool.md) | wrong answer | 3 | fixed |
 | [A job on another line takes the commit of an unfinished one](a-job-on-another-line-takes-an-unfinished-commit.md) | wrong answer | 3 | fixed |
 | [A job that ended without its notes gave its old result after a change](a-job-that-ends-without-its-notes-gives-its-old-result.md) | wrong answer | 3 | fixed |
 | [What a callback had left in its temporary folder refused a resume](a-leftover-temporary-folder-refuses-a-resume.md) | broken promise | 3 | fixed |
@@ -544,6 +562,7 @@ Of 1037 bugs, 998 are fixed and 39 are open.
 | [A pool compiles a function of Numba with other values than the client did](a-pool-compiles-a-function-with-other-values.md) | wrong answer | 3 | fixed |
 | [A pool copies a value that a callback compares by its identity](a-pool-copies-a-value-that-is-compared-by-identity.md) | wrong answer | 3 | fixed |
 | [A pool drops an attribute that the script has set on a DataFrame](a-pool-drops-an-attribute-of-a-table.md) | wrong answer | 3 | fixed |
+| [A pool misses a setting that is read indirectly, if its module also holds other state](a-pool-misses-a-setting-beside-a-large-table.md) | wrong answer | 3 | fixed |
 | [A pool refuses a subclass of DataFrame that has `_metadata`](a-pool-refuses-a-subclass-of-dataframe.md) | broken promise | 3 | fixed |
 | [A pool softens a hard mask](a-pool-softens-a-hard-mask.md) | wrong answer | 3 | fixed |
 | [On a busy host, a returning machine's report still stopped a sound C++ job](a-question-to-the-trials-that-comes-in-parts-stops-a-sound-job.md) | broken promise | 3 | fixed |
@@ -552,6 +571,7 @@ Of 1037 bugs, 998 are fixed and 39 are open.
 | [One machine's report stops a sound job if each has its own copy of a large file that callbacks read](a-report-about-own-copies-stops-a-sound-job.md) | broken promise | 3 | fixed |
 | [One machine's report of a change stopped a sound job if the others could not examine it](a-report-that-cannot-be-examined-stops-a-sound-job.md) | broken promise | 3 | fixed |
 | [After `--unchanged`, a result without its notes was given whatever changed](a-result-without-notes-is-vouched-for-once-and-for-all.md) | wrong answer | 3 | fixed |
+| [A resume confuses two arrays that have one name](a-resume-confuses-arrays-of-one-name.md) | wrong answer | 3 | fixed |
 | [A resume of a C++ job repeats what callbacks of committed rounds append or send](a-resume-runs-callbacks-of-committed-rounds-again.md) | broken promise | 3 | fixed |
 | [A running pool of another version is not refused](a-running-pool-of-another-version-is-not-refused.md) | broken promise | 3 | fixed |
 | [A machine that returns to a C++ job that is not deterministic is refused](a-sample-refuses-a-job-that-is-not-deterministic.md) | broken promise | 3 | fixed |
@@ -560,6 +580,7 @@ Of 1037 bugs, 998 are fixed and 39 are open.
 | [A search in a `while` loop was taken for a wait](a-search-in-a-while-loop-is-taken-for-a-wait.md) | wrong answer | 3 | fixed |
 | [A script with `PYTHONHASHSEED` could still get two orders of a set](a-seed-does-not-always-give-one-order.md) | wrong answer | 3 | fixed |
 | [A set has another type on a pool](a-set-has-another-type-on-a-pool.md) | wrong answer | 3 | fixed |
+| [A set in a wrapped or fused task of Dask has another order on a pool](a-set-in-a-wrapped-task-has-another-order-on-a-pool.md) | wrong answer | 3 | fixed |
 | [A set in an array's attributes, or among a task's arguments, has another order](a-set-in-attributes-or-in-a-graph-has-another-order.md) | wrong answer | 3 | fixed |
 | [A C++ job of half a second took over ten](a-short-cpp-job-waits-for-needless-trials.md) | broken promise | 3 | fixed |
 | [An unchanged C++ job that is not deterministic can still be refused](a-step-that-repeats-a-rare-value-is-refused.md) | broken promise | 3 | fixed |
@@ -587,7 +608,9 @@ Of 1037 bugs, 998 are fixed and 39 are open.
 | [A loop's variable that holds itself fails the job](a-loops-variable-that-holds-itself-fails-the-job.md) | crash | 4 | fixed |
 | [A machine of a dropped launch exits with 0](a-machine-of-a-dropped-launch-exits-with-0.md) | broken promise | 4 | fixed |
 | [A pool adds the cells of sliding windows in another order](a-pool-adds-sliding-windows-in-another-order.md) | wrong answer | 4 | fixed |
+| [A pool gives other last bits for a field of a packed record](a-pool-aligns-a-field-of-a-packed-record.md) | broken promise | 4 | fixed |
 | [A pool fails on a cached property, `singledispatch`, `numba.vectorize` or a query](a-pool-fails-on-some-ordinary-python.md) | broken promise | 4 | fixed |
+| [A pool refuses a helper that Numba has compiled for a caller outside the job](a-pool-refuses-a-helper-that-was-compiled-for-another-caller.md) | broken promise | 4 | fixed |
 
 ## A program is stopped and resumed as a whole, also under Slurm
 
@@ -595,9 +618,9 @@ Of 1037 bugs, 998 are fixed and 39 are open.
 | --- | --- | --- | --- |
 | [A resumed script's own code reads ahead in a record that it has extended](a-resumed-script-reads-ahead-in-a-record-of-compute.md) | wrong answer | 2 | open |
 | [SIGTERM to every process loses the work since the last commit if callbacks run programs](sigterm-to-every-process-loses-work-if-callbacks-run-programs.md) | broken promise | 2 | open |
-| [A machine that stalls in a loop of appends takes the result of a later job on the record](a-stalled-machine-jumps-to-a-later-job.md) | wrong answer | 3 | open |
 | [On separate machines, a script cannot be resumed if a job has written what it read from a record between two appends](a-job-that-writes-between-two-appends-is-not-resumed.md) | broken promise | 4 | open |
-| [A machine that is paused inside `compute(append_dim=)` quits, with false advice](a-machine-that-is-paused-inside-an-append-quits.md) | broken promise | 4 | open |
+| [A resume is refused although its call has read only the old part of a record](a-resume-that-reads-only-the-old-part-is-refused.md) | broken promise | 4 | open |
+| [A machine that stalls through a job which uses a path again does not rejoin](an-overtaken-machine-does-not-rejoin.md) | broken promise | 4 | open |
 | [A script whose appends draw one map cannot be resumed once that is deleted](a-deleted-map-bars-the-resume-of-a-script-of-appends.md) | broken promise | 5 | open |
 | [A resumed script that has only repeated an early part of a record may not read it](a-resume-that-repeats-an-early-part-is-refused.md) | broken promise | 5 | open |
 | [A stalled writer of a dropped start replaced the output](a-stalled-writer-of-a-dropped-start-replaces-the-output.md) | wrong answer | 1 | fixed |
@@ -625,6 +648,7 @@ Of 1037 bugs, 998 are fixed and 39 are open.
 | [`blockwork slurm --dir` deleted the user's `leader/`, `ended` and `result`](slurm-deletes-files-in-its-dir.md) | lost data | 1 | fixed |
 | [Under Slurm, the printed answer ended at its first zero byte](slurm-ends-the-output-at-a-zero-byte.md) | wrong answer | 1 | fixed |
 | [Under Slurm, a resume lost what `finish` had printed](slurm-resume-exits-0-without-the-printed-answer.md) | wrong answer | 1 | fixed |
+| [In a resume, a call before the first `compute(append_dim=)` reads what that has appended](a-call-before-the-first-append-reads-ahead.md) | wrong answer | 2 | fixed |
 | [A script's census with a map failed on a machine that followed](a-census-with-a-map-fails-on-the-following-machine.md) | crash | 2 | fixed |
 | [On separate machines, work on an edited output passed for work on the one that was written again](a-commit-of-an-edited-output-passes-for-one-of-the-new.md) | wrong answer | 2 | fixed |
 | [A loop of appends to a folder of Parquet fails on separate machines](a-loop-of-appends-to-parquet-fails-on-nodes.md) | broken promise | 2 | fixed |
@@ -696,6 +720,7 @@ Of 1037 bugs, 998 are fixed and 39 are open.
 | [A script cannot be resumed once its bucket has been restored](a-restored-object-is-not-its-jobs-own.md) | broken promise | 3 | fixed |
 | [On one host, a resume exits with 0 after its first job if a register is missing](a-resume-exits-0-if-a-register-is-missing.md) | broken promise | 3 | fixed |
 | [In a resumed script, `compute(append_dim=)` also returned what later calls had appended](a-resumed-append-returns-later-parts-too.md) | wrong answer | 3 | fixed |
+| [A resumed machine that stalls after an append reads ahead through `bw.open`](a-resumed-machine-that-stalls-reads-ahead.md) | wrong answer | 3 | fixed |
 | [A script that ends well in a resume keeps its folder](a-resumed-script-keeps-its-folder.md) | lesser fault | 3 | fixed |
 | [A machine that returned as its script ended took an output on another's disk for gone](a-returning-machine-calls-the-last-output-gone.md) | broken promise | 3 | fixed |
 | [A script that writes a catalog and then appends to it cannot be resumed](a-script-is-not-resumed-after-it-extends-its-own-catalog.md) | broken promise | 3 | fixed |
@@ -706,6 +731,7 @@ Of 1037 bugs, 998 are fixed and 39 are open.
 | [A second SIGTERM killed a census that had just stopped waiting for its ledger](a-second-sigterm-takes-the-last-message.md) | broken promise | 3 | fixed |
 | [A slow machine takes a finished append for the same call after it](a-slow-machine-takes-a-finished-append-for-a-later-call.md) | broken promise | 3 | fixed |
 | [Under Slurm, a script failed if its machine stalled while the script's own code wrote NetCDF](a-stall-while-a-script-writes-netcdf-fails-it.md) | broken promise | 3 | fixed |
+| [A machine that stalls in a loop of appends takes the result of a later job on the record](a-stalled-machine-jumps-to-a-later-job.md) | wrong answer | 3 | fixed |
 | [A stalled writer with a folder of its own took its own file for a later job's](a-stalled-writer-takes-its-own-file-for-anothers.md) | broken promise | 3 | fixed |
 | [A start was taken for begun before it had passed over a lost one](a-start-is-taken-for-begun-before-it-has-passed-over-a-lost-one.md) | broken promise | 3 | fixed |
 | [A job that was stopped waited 45 s to hash input whose storage hung](a-stopped-job-waits-to-hash-hung-input.md) | hang | 3 | fixed |
@@ -752,8 +778,10 @@ Of 1037 bugs, 998 are fixed and 39 are open.
 | [Two machines that stalled in turn both finished a script's end](two-leaders-that-stall-in-turn-both-finish.md) | broken promise | 3 | fixed |
 | [After an upgrade, `blockwork node` waited for ever for a healthy ledger](upgraded-node-waits-for-ever-for-its-ledger.md) | hang | 3 | fixed |
 | [A finished append is taken for the same call further on](a-finished-append-is-taken-for-a-later-idle-one.md) | broken promise | 4 | fixed |
+| [A machine that is paused inside `compute(append_dim=)` quits, with false advice](a-machine-that-is-paused-inside-an-append-quits.md) | broken promise | 4 | fixed |
 | [A new machine is told to resume a store that holds no job](a-new-machine-is-told-to-resume-a-store-that-holds-no-job.md) | broken promise | 4 | fixed |
 | [A script whose appends draw a map cannot be resumed](a-script-whose-appends-draw-a-map-is-not-resumed.md) | broken promise | 4 | fixed |
+| [Nodes that were killed just after an append are refused their own command](the-same-command-is-refused-just-after-an-append.md) | broken promise | 4 | fixed |
 
 ## No other account, and no input file, runs code as the user
 
@@ -794,10 +822,9 @@ Of 1037 bugs, 998 are fixed and 39 are open.
 | --- | --- | --- | --- |
 | [A healthy machine whose link is full of input may be evicted as slow](a-link-that-is-full-of-input-counts-as-slow.md) | broken promise | 3 | open |
 | [A standby that is paused for a moment loses the coordinator's role to the next in line](a-paused-standby-loses-the-role-to-the-next-in-line.md) | broken promise | 3 | open |
-| [One bad machine fails the job while the disks of the others are full](one-bad-machine-fails-a-job-whose-other-disks-are-full.md) | broken promise | 3 | open |
-| [A damaged register is taken for a ledger that does not answer](a-damaged-register-is-waited-for.md) | broken promise | 4 | open |
+| [Once small disks have filled, all blocks gather on one machine, and no commit fits](blocks-gather-on-one-machine-once-small-disks-have-filled.md) | broken promise | 3 | open |
 | [A job still says "paused" while it restores blocks from a machine on probation](a-job-says-paused-while-it-restores-from-a-machine-on-probation.md) | lesser fault | 4 | open |
-| [A machine that stays bad fails the job if the disks of all others stay full](a-machine-that-stays-bad-fails-a-job-whose-other-disks-stay-full.md) | broken promise | 4 | open |
+| [A machine that stays bad fails the job if all others need room to compute, and have none](a-machine-that-stays-bad-fails-a-job-whose-other-disks-stay-full.md) | broken promise | 4 | open |
 | [Over a slow link, the parts of Parquet are sent several times, and the job may fail](slow-parts-of-parquet-are-sent-several-times.md) | broken promise | 4 | open |
 | [A network that dropped large packets was never noticed](black-hole-between-replica-partners-is-never-noticed.md) | hang | 1 | fixed |
 | [A coordinator that could not write the ledger was never replaced](coordinator-that-cannot-write-the-ledger-is-never-replaced.md) | hang | 1 | fixed |
@@ -880,6 +907,7 @@ Of 1037 bugs, 998 are fixed and 39 are open.
 | [Machines never joined over a round trip of two seconds](machines-never-join-over-a-round-trip-of-two-seconds.md) | broken promise | 3 | fixed |
 | [The machines outlived a launcher that was stopped while its job was published](machines-outlive-a-launcher-that-is-stopped-while-it-publishes.md) | broken promise | 3 | fixed |
 | [No resume completes a job that died in `finish`, if each finds new disks](no-resume-completes-a-job-whose-refused-result-is-lost.md) | broken promise | 3 | fixed |
+| [One bad machine failed the job while the disks of the others were full](one-bad-machine-fails-a-job-whose-other-disks-are-full.md) | broken promise | 3 | fixed |
 | [After SIGTERM, a job on one machine said that work was lost which it had saved](one-machine-says-that-saved-work-is-lost.md) | broken promise | 3 | fixed |
 | [A worker reopened the engine's own file read-only](own-file-is-reopened-as-the-programs.md) | broken promise | 3 | fixed |
 | [A pause of a minute while etcd started failed the job](pause-while-etcd-starts-fails-the-job.md) | broken promise | 3 | fixed |
@@ -902,8 +930,11 @@ Of 1037 bugs, 998 are fixed and 39 are open.
 | [A new worker could outlive its launcher](worker-outlives-its-launcher.md) | broken promise | 3 | fixed |
 | [A worker that /proc did not show hung the job](worker-that-proc-does-not-show-hangs-the-job.md) | hang | 3 | fixed |
 | [A commit that is replaced just before the job's end stays on the disk while the output is written](a-commit-that-is-replaced-just-before-the-end-stays.md) | failed check | 4 | fixed |
+| [An old commit stayed on the disk if the job ended during its upload](a-commit-whose-upload-the-end-cuts-short-stays.md) | failed check | 4 | fixed |
+| [A damaged register was taken for a ledger that does not answer](a-damaged-register-is-waited-for.md) | broken promise | 4 | fixed |
 | [Sound machines were evicted for connections that a healed partition had broken](a-healed-partition-is-blamed-on-sound-machines.md) | broken promise | 4 | fixed |
 | [A job went back before its 20 s had passed, although a node had just reached the ledger](a-job-counts-as-deserted-although-a-node-has-taken-over.md) | broken promise | 4 | fixed |
+| [A job stood still, and said "running", if the only machine that may work had a full disk](a-job-stands-still-if-its-only-worker-has-no-room.md) | broken promise | 4 | fixed |
 | [A machine was evicted for hanging in a window that it had just finished](a-machine-is-evicted-as-it-finishes-a-long-window.md) | broken promise | 4 | fixed |
 | [A job may still say that it waits for room after it has gone on](a-pause-for-room-outlasts-a-commit.md) | failed check | 4 | fixed |
 | [A repair whose answer was lost waits out a congestion that has ended](a-repair-waits-out-a-congestion-that-has-ended.md) | failed check | 4 | fixed |
@@ -917,11 +948,10 @@ Of 1037 bugs, 998 are fixed and 39 are open.
 
 | bug | kind | rank | state |
 | --- | --- | --- | --- |
+| [`apply` weights a frequency by gaps that it counts, if the function masks the land again](a-frequency-with-masked-land-is-weighted-by-gaps.md) | wrong answer | 3 | open |
 | [`groupby_bins` fails on a block of `apply` whose values all lie beyond the bins](groupby-bins-fails-on-a-block-beyond-the-bins.md) | broken promise | 3 | open |
-| [HDF5 crashes if a NetCDF file with text is opened beside a lazy result](hdf5-crashes-if-a-file-with-text-is-opened-twice.md) | crash | 3 | open |
-| [A step loads the 2-D coordinates of every DataArray in a callback's list](a-list-of-days-loads-all-their-maps.md) | broken promise | 4 | open |
-| [`Job.label` of an array in the state takes the north fold of another variable](label-by-name-takes-the-fold-of-another-variable.md) | wrong answer | 4 | open |
-| [`Job.label` is refused if its callback's file has variables on other points](label-is-refused-for-the-other-points-of-a-file.md) | broken promise | 4 | open |
+| [HDF5 crashes if a large NetCDF file with text is opened beside a lazy result](hdf5-crashes-if-a-file-with-text-is-opened-twice.md) | crash | 3 | open |
+| [The census measures a masked variable whose files have different units](a-masked-variable-is-measured-in-mixed-units.md) | wrong answer | 5 | open |
 | [`combine=operator.add` kept only the years that all blocks had](a-combining-function-drops-labels.md) | wrong answer | 1 | fixed |
 | [A step of Dask that was named `transpose` was left out](a-dask-step-named-transpose-is-skipped.md) | wrong answer | 1 | fixed |
 | [A death changes the last digits of sums over an array whose axes were moved](a-death-changes-the-bits-of-a-transposed-state.md) | wrong answer | 1 | fixed |
@@ -948,6 +978,7 @@ Of 1037 bugs, 998 are fixed and 39 are open.
 | [In a loop, `job.quantile` gives the quantile of iteration 0 every time](quantile-step-sees-the-wrong-iteration.md) | wrong answer | 1 | fixed |
 | [A function that gives cells to `write_field` draws the same numbers on every worker](workers-draw-the-same-random-numbers.md) | wrong answer | 1 | fixed |
 | [A Dataset in cm/s that was loaded or chunked had another catalog than its files](a-copy-converts-centimetres-unlike-its-files.md) | wrong answer | 2 | fixed |
+| [`apply` weighted a frequency by gaps that it counts](a-frequency-is-weighted-by-gaps-that-it-counts.md) | wrong answer | 2 | fixed |
 | [A long lazy formula takes several times `--memory`](a-long-formula-outgrows-the-memory.md) | crash | 2 | fixed |
 | [`apply` weighted the mean of a box by gaps outside it](a-mean-of-a-box-is-weighted-by-gaps-outside-it.md) | wrong answer | 2 | fixed |
 | [`apply` weighted the mean of some days by all the days of their block](a-mean-of-some-days-is-weighted-by-all-of-a-block.md) | wrong answer | 2 | fixed |
@@ -959,8 +990,10 @@ Of 1037 bugs, 998 are fixed and 39 are open.
 | [`advect` checked the units of only u and x](advect-checks-only-u-and-x.md) | wrong answer | 2 | fixed |
 | [On a plane, `advect` ignored the unit of time of a velocity](advect-takes-metres-a-day-for-metres-a-second.md) | wrong answer | 2 | fixed |
 | [Particles hardly move along a dimension named "longshore"](advect-takes-metres-for-degrees.md) | wrong answer | 2 | fixed |
+| [An anomaly by `groupby` failed if flox was installed](an-anomaly-by-groupby-fails-with-flox.md) | crash | 2 | fixed |
 | [An append of a Dataset with time bounds fails](an-append-of-a-dataset-with-time-bounds-fails.md) | crash | 2 | fixed |
 | [An append refuses what the first call took](an-append-refuses-what-the-first-call-took.md) | broken promise | 2 | fixed |
+| [A copy of an undecoded Dataset lost its coordinates, and its eddies moved](an-undecoded-copy-loses-its-coordinates.md) | wrong answer | 2 | fixed |
 | [`apply` gave wrong derivatives at the seam](apply-gives-wrong-derivatives-at-the-seam.md) | wrong answer | 2 | fixed |
 | [`apply` refused a periodic derivative on longitudes in float32](apply-refuses-periodic-float32-longitudes.md) | broken promise | 2 | fixed |
 | [`apply` summed durations to NaT](apply-sums-durations-to-nat.md) | wrong answer | 2 | fixed |
@@ -986,6 +1019,8 @@ Of 1037 bugs, 998 are fixed and 39 are open.
 | [`map_overlap` passes a function that reaches far beyond a block in only a few places](map-overlap-misses-a-long-reach-in-few-places.md) | wrong answer | 2 | fixed |
 | [`map_overlap` passes a function that looks too far only in some blocks](map-overlap-misses-too-little-depth.md) | wrong answer | 2 | fixed |
 | [Numbers whose units are "days since" come back as dates](numbers-come-back-from-an-output-as-dates.md) | wrong answer | 2 | fixed |
+| [`open_labels` gave another day's labels for times that were not decoded](open-labels-gives-another-day-for-undecoded-times.md) | wrong answer | 2 | fixed |
+| [`open_labels` misplaced eddies if the nominal axes of a bent grid were sorted](open-labels-misplaces-eddies-on-sorted-nominal-axes.md) | wrong answer | 2 | fixed |
 | [A packed variable of netCDF4 was rounded to float32 in a step](packed-netcdf4-variable-is-rounded.md) | wrong answer | 2 | fixed |
 | [The quantiles 0 and 1 are NaN where the extreme is infinite](quantile-0-and-1-are-nan-beside-infinity.md) | wrong answer | 2 | fixed |
 | [`reduce` of a Dataset by its own variable failed after the job](reduce-by-a-datasets-own-variable-fails.md) | crash | 2 | fixed |
@@ -1034,6 +1069,7 @@ Of 1037 bugs, 998 are fixed and 39 are open.
 | [`--check` failed on a merge that follows a `merge_along` to the first block](check-fails-a-merge-after-a-merge-along.md) | broken promise | 3 | fixed |
 | [`--check` fails the library's own standard deviation](check-fails-the-librarys-own-deviation.md) | broken promise | 3 | fixed |
 | [`chunks` fails if a coordinate has other chunks than its field](chunks-fails-if-a-coordinate-has-other-chunks.md) | crash | 3 | fixed |
+| [`compute` writes the unmasked land of a smaller variable as sea](compute-writes-the-unmasked-land-of-a-smaller-variable.md) | wrong answer | 3 | fixed |
 | [The copies for the tasks of Dask took much memory](copies-for-tasks-of-dask-take-much-memory.md) | broken promise | 3 | fixed |
 | [`reduce` counts 0 in a group without cells, where xarray gives NaN](count-of-a-group-without-cells-differs-from-xarrays.md) | broken promise | 3 | fixed |
 | [In C++, the library matched two fields although one was reversed or transposed](cpp-fields-are-matched-upside-down.md) | wrong answer | 3 | fixed |
@@ -1058,6 +1094,7 @@ Of 1037 bugs, 998 are fixed and 39 are open.
 | [The polarity of an eddy that is symmetric about the equator depends on the blocks](polarity-on-the-equator-depends-on-the-blocks.md) | broken promise | 3 | fixed |
 | [Random numbers in the `combine` or `finish` of a merge of arrays differed from run to run](random-numbers-in-a-merge-of-arrays-differ-between-runs.md) | broken promise | 3 | fixed |
 | [Random numbers in a merge's `combine` differed from run to run](random-numbers-in-combine-differ-between-runs.md) | broken promise | 3 | fixed |
+| [`reduce` and `map_overlap` drop the packing of stored numbers](reduce-and-map-overlap-drop-the-packing-of-stored-numbers.md) | wrong answer | 3 | fixed |
 | [`reduce` left out the variable that it put into bins](reduce-drops-the-variable-that-it-bins-by.md) | wrong answer | 3 | fixed |
 | [`reduce` refused seasons that share a month](reduce-refuses-seasons-that-overlap.md) | broken promise | 3 | fixed |
 | [`reduce` repeated an unreduced variable along the quantiles](reduce-repeats-a-variable-along-the-quantiles.md) | lesser fault | 3 | fixed |
@@ -1068,8 +1105,14 @@ Of 1037 bugs, 998 are fixed and 39 are open.
 | [The check of a periodic seam refused right functions, and could take gigabytes](the-check-of-a-seam-refuses-right-functions.md) | broken promise | 3 | fixed |
 | [Two of many blocks drew the same numbers from NumPy's global generator](two-of-many-blocks-draw-the-same-numbers.md) | wrong answer | 3 | fixed |
 | [A lazy result decoded coordinates that had gone in as numbers](undecoded-times-break-the-lazy-result.md) | broken promise | 3 | fixed |
+| [A step held the 2-D coordinates of every DataArray in a callback's list](a-list-of-days-loads-all-their-maps.md) | broken promise | 4 | fixed |
+| [A returned map of dates was a second early, and had the epoch for NaT](a-returned-map-of-dates-loses-its-gaps.md) | wrong answer | 4 | fixed |
+| [The census of a slice measured a variable whose files had different units](a-slice-measures-a-variable-in-mixed-units.md) | wrong answer | 4 | fixed |
+| [An append returned dates a few hundred nanoseconds off](an-append-returns-dates-a-few-nanoseconds-off.md) | lesser fault | 4 | fixed |
 | [`apply` raised errors of pandas as it matched labels](apply-raises-errors-of-pandas-as-it-matches-labels.md) | crash | 4 | fixed |
 | [`apply` turned falling latitudes over as it joined them](apply-turns-falling-labels-over.md) | lesser fault | 4 | fixed |
+| [`Job.label` of an array in the state took the north fold of another variable](label-by-name-takes-the-fold-of-another-variable.md) | wrong answer | 4 | fixed |
+| [`Job.label` had no remedy if its callback's file had variables on other points](label-is-refused-for-the-other-points-of-a-file.md) | broken promise | 4 | fixed |
 | [Among fewer than eight drifters, the jump of one makes a hole](one-of-a-few-drifters-makes-a-hole.md) | wrong answer | 4 | fixed |
 | [`open_labels` fails on modern dates that count from an early epoch](open-labels-fails-on-an-early-epoch.md) | broken promise | 4 | fixed |
 | [`bw.tracks` fails on times that xarray cannot decode](tracks-fails-on-times-that-xarray-cannot-decode.md) | broken promise | 4 | fixed |
