@@ -10,6 +10,8 @@ Group: output. Kind: broken promise. Rank: 4. State: fixed.
 
 **Fix.** Numbers in units "since" a date are compared too, and so are dates beside a dimension with "time" in its name. To compare all dates beside a dimension would refuse the profiles of a second float, which begin before the first one's end.
 
+**Review.** An independent check showed that this took a fill value for an early date, and "days since onset" for dates. Both pass again (`test_numbers_that_are_no_dates_are_not_compared`).
+
 **Cost.** A script that appended such days out of order is now refused.
 
 **Test.** `test_encodings.py::test_so_is_one_that_is_no_index_of_dates` and `test_but_profiles_are_appended_in_any_order`.

@@ -232,6 +232,15 @@ def test_so_is_one_that_is_no_index_of_dates(coords):
         append(days.isel(time=[0]))
 
 
+@pytest.mark.parametrize("times, attrs", [([0, -999, 1], {"_FillValue": -999}), ([0, 999, 1], {"missing_value": 999}),
+                                          ([0, -1, -2], {"units": "days since onset"})])
+def test_numbers_that_are_no_dates_are_not_compared(times, attrs):
+    days = xr.Dataset({"a": ("time", [1., 2, 3])}, {"time": ("time", times, {"units": "days since 2020-1-1"} | attrs)})
+    for day in range(3):
+        record = append(days.isel(time=[day]))
+    assert record.a.values.tolist() == [1, 2, 3]
+
+
 def test_but_profiles_are_appended_in_any_order():
     profiles = xr.Dataset({"a": ("profile", [1., 2])}, {"date": ("profile", DAYS[:2])})
     for one in 1, 0:

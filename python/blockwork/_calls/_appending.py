@@ -6,6 +6,7 @@ The record is never decoded. The new part is encoded as the record is, and only 
 import hashlib
 import json
 import os
+import re
 from collections.abc import Hashable, Mapping
 from typing import Any, NamedTuple
 
@@ -192,13 +193,17 @@ class Append:
 
     def _is_axis_of_time(self, name: Hashable) -> bool:
         """Dates may also lie beside a dimension of profiles or members, which come in any order."""
-        are_dates = kind_of(self._variables[name].sample) == "dates" or " since " in str(
-            self._part.variables[name].attrs.get("units"))
+        are_dates = kind_of(self._variables[name].sample) == "dates" or bool(
+            re.search(r" since +[-+]?\d", str(self._part.variables[name].attrs.get("units"))))
         return are_dates and (name == self._dim or "time" in str(self._dim).lower())
 
     def _refuse_earlier_dates(self, name: Hashable, labels: Any) -> None:
         """Tracks, rolling means and slices of time would all be wrong in a record that is out of order."""
         old, is_known = self._old(name), ~labels.isna()
+        if kind_of(self._variables[name].sample) == "numbers":
+            attrs = self._variables[name].record.attrs
+            fills = [fill for key in ("_FillValue", "missing_value") for fill in np.ravel(attrs.get(key, ()))]
+            old, is_known = old[~np.isin(old, fills)], is_known & ~np.isin(self._new(name), fills)
         if old.size and (old[1:] >= old[:-1]).all() and (is_early := is_known & (self._new(name) < old[-1])).any():
             raise BadInput(f"cannot append to {self._path}: the new {name} {labels[is_early][0]} lies before its "
                            "last one. To insert it, join the two with xarray.concat and .sortby, and compute that into "
