@@ -35,8 +35,13 @@ void SetAsideReplicas::on_record(const Record& record) {
   std::erase_if(parts_, [&](const auto& entry) { return !is_log_.contains(entry.first); });
   if (record.set_aside.empty()) return;
   const std::optional<MachineId> self = record.view->find(context_.self.name);
-  for (const Shard* part : record.set_aside.parts()) {
-    if (std::ranges::count(part->holders, self) > 0) part_named(part->manifest);
+  std::set<Hash> named;
+  for (const Shard* shard : record.set_aside.parts()) {
+    if (std::ranges::count(shard->holders, self) == 0) continue;
+    Part& part = part_named(shard->manifest);
+    // A later commit with the same part has written again what this disk lacked of the earlier one.
+    const bool is_repeated = !named.insert(shard->manifest).second;
+    if (is_repeated && !part.lacking.empty() && !part.unread.empty() && part.check_at) check(part);
   }
 }
 

@@ -31,6 +31,9 @@ class Lineages : public Checker {
   }
 
   void on_record(const Record* before, const Record& after) override {
+    for (const Member& member : after.view->members) {
+      if (!member.alive) absent_at_[member.node.name] = world_.now();
+    }
     if (is_new_commit(before, after) && before->commit)
       replaced_at_[before->commit->generation] = world_.now();
     if (before == nullptr) return;
@@ -178,10 +181,12 @@ class Lineages : public Checker {
   }
 
   // A commit that a later one had replaced may come back from its lasting copy. Its old blobs are
-  // garbage until their machine has learned of that, and has looked at them again.
+  // garbage until a machine that was away has learned of that, and has looked at them again.
   bool is_left_over(Generation commit, const Machine& machine, Hash blob) const {
     const auto replaced = replaced_at_.find(commit);
-    return replaced != replaced_at_.end() &&
+    const auto absent = absent_at_.find(machine.name);
+    return replaced != replaced_at_.end() && absent != absent_at_.end() &&
+           absent->second >= replaced->second &&
            machine.disk.contents().at(blob).used_at <= replaced->second;
   }
 
@@ -199,6 +204,7 @@ class Lineages : public Checker {
   std::map<std::size_t, Time> could_sign_since_;
   std::optional<Time> signed_at_;
   std::map<Generation, Time> set_aside_at_;
+  std::map<std::string, Time> absent_at_;   // the last record that had it evicted
   std::map<Generation, Time> replaced_at_;  // by a later commit
   Time status_at_{};
   std::optional<Time> deserted_at_;  // the last status before a takeover, unless a commit followed

@@ -43,6 +43,7 @@ class Notices : public Checker {
       unfinished_.erase(window);
     } else if (!finished_at_.contains(window)) {
       unfinished_[window].insert(&worker.machine);
+      begun_at_.try_emplace(window, world_.now());
     }
     const EventCounts& events = world_.events();
     expect(call.kind != Call::Kind::load || !to_keep_.contains(window) || !is_undisturbed() ||
@@ -57,7 +58,8 @@ class Notices : public Checker {
     if (event == "gone:too-soon") {
       // If others stay, a machine gives up its window, and is let go all the same.
       const Duration limit = world_.settings.timeouts.grace_for_node();
-      const bool awaits_window = has_window_outlasted(*machine, limit) || is_first_window_open();
+      const bool awaits_window =
+          has_window_outlasted(*machine, limit) || is_first_window_open(*machine);
       expect(!is_undisturbed() || (!does_any_stay() && awaits_window),
              "{} was not let go within its grace", machine->name);
     }
@@ -144,14 +146,13 @@ class Notices : public Checker {
            });
   }
 
-  // Whether the first window that is not committed has been under way since its machine's notice.
-  // All machines then wait for it, since no commit can be made without it.
-  bool is_first_window_open() const {
-    if (open_at_notice_.empty()) return false;
+  // Whether the first window that is not committed has been under way, on any machine, since this
+  // one's notice. All machines then wait for it, since no commit can be made without it.
+  bool is_first_window_open(const Machine& machine) const {
+    if (begun_at_.empty() || !leaving_since_.contains(&machine)) return false;
     const std::int64_t window = committed_windows(*world_.ledger.record());
-    return !finished_at_.contains(window) &&
-           std::ranges::any_of(open_at_notice_,
-                               [&](const auto& entry) { return entry.second.contains(window); });
+    return !finished_at_.contains(window) && begun_at_.contains(window) &&
+           begun_at_.at(window) <= leaving_since_.at(&machine);
   }
 
   bool are_notices_alone() const {
@@ -166,6 +167,7 @@ class Notices : public Checker {
 
   std::set<NodeInstanceId> noticed_;
   std::map<const Machine*, std::set<std::int64_t>> finished_on_;  // windows
+  std::map<std::int64_t, Time> begun_at_;
   std::map<std::int64_t, Time> finished_at_;
   std::map<std::int64_t, std::set<const Machine*>> unfinished_;  // with those who have begun each
   std::map<const Machine*, std::set<std::int64_t>> open_at_notice_;
