@@ -8,7 +8,7 @@ Group: progress. Kind: broken promise. Rank: 4. State: fixed.
 
 **Cause.** A register whose checksum fails reads as no answer.
 
-**Fix.** A ledger in a directory names the damaged file and the remedies. The job still waits, since nothing else has that value, and goes on by itself once the file is restored.
+**Fix.** A ledger in a directory names the damaged file and the remedies, once it is asked for it a second time. At first it did so at once, and so also for unsynced registers that no job needs. The job still waits, since nothing else has that value, and goes on by itself once the file is restored.
 In etcd, a read turns to another member, as before. A damaged object in a bucket is still not named.
 
 **Cost.** None.

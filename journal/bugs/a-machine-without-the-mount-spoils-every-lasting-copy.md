@@ -10,7 +10,7 @@ Group: commits. Kind: lost data. Rank: 2. State: fixed.
 
 **Fix.** Before it counts another machine's upload to a folder, the coordinator reads one index of it. If that is absent, another holder uploads those parts.
 A coordinator that has never seen another's upload may itself lack the mount. So it then records nothing, keeps the last copy, and reports the trouble.
-If its read fails, or hangs for as long as an upload may, the upload counts as before. A copy that the coordinator uploads alone is seen by no other machine, and so is not checked.
+If its read fails, or hangs for as long as an upload may, the upload counts as before. A copy that the coordinator uploads alone is seen by no other machine, and so [is not checked](a-coordinator-without-the-mount-can-spoil-the-lasting-copy.md).
 
 **Test.** `test_lasting.py::test_a_machine_without_the_mount_spoils_no_copy` and `test_a_coordinator_without_the_mount_records_no_copy`.
 

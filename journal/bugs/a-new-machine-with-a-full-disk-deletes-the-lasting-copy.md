@@ -12,4 +12,4 @@ Group: commits. Kind: lost data. Rank: 2. State: fixed.
 
 **Test.** `LastingSources.AJobDoesNotGiveUpACopyForWhichNoDiskHasRoom`.
 
-**Cost.** If the copy is really lost too, the job computes nothing until there is room. Meanwhile it names the blocks as missing, and its countdown stands still.
+**Cost.** If the copy is really lost too, the job computes nothing until there is room. Meanwhile it names the blocks as missing, says to free some room, and its countdown stands still. `blockwork restart` still gives the copy up, for good at the third time.

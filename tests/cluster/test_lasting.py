@@ -93,6 +93,18 @@ def test_a_coordinator_without_the_mount_records_no_copy(jobs, drill):
     assert "mount the folder on both" in status.get("lasting_trouble", "")
 
 
+@pytest.mark.known_issue("a-coordinator-without-the-mount-can-spoil-the-lasting-copy")
+def test_nor_does_a_survivor_without_the_mount(jobs, drill):
+    place = jobs.folder / "shared"
+    fleets = Fleets(jobs, drill).start(1, "--lasting-copy", place)
+    fleets.advance_until(lambda status: status.get("lasting_round"))
+    fleets.vanish(with_disks=False)
+    saved = fleets.gone[0].status()["lasting_round"]
+    fleets.start(1, "--lasting-copy", jobs.folder / "beneath-the-mount")
+    status = fleets.advance_until(lambda status: status.get("lasting_trouble") or status["lasting_round"] > saved)
+    assert status["lasting_round"] == saved
+
+
 def test_a_bucket_shows_nothing_of_the_states(jobs, s3, drill):
     fleets = Fleets(jobs, drill, node_options="--lasting-copy s3://bucket/copies").start(2)
     fleets.commit()

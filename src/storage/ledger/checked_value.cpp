@@ -41,8 +41,12 @@ std::optional<Bytes> unwrap_checked(std::uint64_t version, const Bytes& checked)
 std::optional<Bytes> unwrap_register(std::uint64_t version, const Bytes& checked,
                                      std::string_view where) {
   static std::atomic_flag explained;
+  static std::atomic<std::size_t> last_damaged;
   std::optional<Bytes> value = unwrap_checked(version, checked);
-  if (!value && !is_of_earlier_version(checked) && !explained.test_and_set()) {
+  if (value || is_of_earlier_version(checked)) return value;
+  // A job can do without some registers. It waits only for one that it asks for again.
+  const std::size_t name = std::hash<std::string_view>()(where);
+  if (last_damaged.exchange(name) == name && !explained.test_and_set()) {
     std::fputs(fmt::format("blockwork: {} is damaged; restore it from a backup, or move the ledger "
                            "away and resume with --from-start\n",
                            where)
