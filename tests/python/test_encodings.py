@@ -300,6 +300,15 @@ def test_a_missing_date_in_a_table_is_missing_for_every_reader(path):
     check_file(path, {"a": dates})
 
 
+def test_the_copies_of_results_with_text_have_a_common_limit(monkeypatch):
+    field = xr.DataArray(np.random.default_rng(0).random(100_000), dict(member="r1"), "x")
+    bw.compute(field, "a.nc", processes=1)
+    monkeypatch.setattr(read_back := bw._writing._read_back, "_MAX_TOTAL_COPIED_BYTES", 2.5 * os.path.getsize("a.nc"))
+    monkeypatch.setattr(read_back, "_managers", {})
+    assert all(bw.compute(field, f"{day}.nc", processes=1).equals(field) for day in range(3))
+    assert [hasattr(one, "copied_bytes") for one in read_back._managers.values()] == [True, True, False]
+
+
 BESIDE_A_RESULT = """
 result = bw.compute(field, "out.nc", processes=1)
 for _ in range(30):

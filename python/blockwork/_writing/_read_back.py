@@ -22,7 +22,7 @@ if TYPE_CHECKING:
     import xarray
 
 _STEP_BYTES = 64 << 20
-_MAX_COPIED_BYTES = 32 << 20
+_MAX_COPIED_BYTES, _MAX_TOTAL_COPIED_BYTES = 32 << 20, 128 << 20
 
 # All results from one file share a handle. If the file has strings, HDF5 may crash once one of two is closed.
 _managers: "weakref.WeakValueDictionary[tuple, Any]" = weakref.WeakValueDictionary()
@@ -63,18 +63,20 @@ def _open_copy(path: str, mode: str = "r") -> Any:
 
 
 def _manager_of_copy(path: str, version: Any) -> Any:
-    """None unless the file is small, and has strings."""
+    """None unless the file has strings, and there is room for its copy."""
     from xarray.backends import CachingFileManager, NetCDF4DataStore
 
+    copied_bytes = sum(getattr(one, "copied_bytes", 0) for one in list(_managers.values()))
     lock, has_strings = new_lock(), False
     with contextlib.suppress(ImportError, OSError):  # xarray may have another engine, or else it says what is wrong
-        if os.path.getsize(path) <= _MAX_COPIED_BYTES:
+        if (size := os.path.getsize(path)) <= min(_MAX_COPIED_BYTES, _MAX_TOTAL_COPIED_BYTES - copied_bytes):
             with lock, _open_copy(path) as file:
                 has_strings = any(one.dtype is str for one in file.variables.values())
     if not has_strings:
         return None
     manager: Any = CachingFileManager(_CopyOpener(path, version), _identity.normalised(path), mode="r", lock=lock)
     manager.new_store = functools.partial(NetCDF4DataStore, mode="r", lock=lock)
+    manager.copied_bytes = size
     _managers[path, version] = manager
     return manager
 
