@@ -5,12 +5,13 @@ the attempts that failed, its test, what a reviewer tried against the fix, and t
 and by how likely a user is to meet it.
 The open ones are the [known issues](../../README.md#known-issues). `tools/bug_index.py` writes this page.
 
-Of 1080 bugs, 1043 are fixed and 37 are open.
+Of 1083 bugs, 1045 are fixed and 38 are open.
 
 ## A replica counts only on evidence, and a job is done only when its own output is published
 
 | bug | kind | rank | state |
 | --- | --- | --- | --- |
+| [A coordinator without the mount can spoil the lasting copy, if it holds every shard](a-coordinator-without-the-mount-can-spoil-the-lasting-copy.md) | lost data | 3 | open |
 | [A restored ledger that has the last commit is refused if it lacks a later recovery](a-restored-ledger-with-the-last-commit-is-refused.md) | broken promise | 3 | open |
 | [A holder that the user has declared stopped can still overwrite a file of `finish`](a-holder-that-was-declared-stopped-overwrites-a-file-of-finish.md) | wrong answer | 4 | open |
 | [`--from-start` leaves the lasting copy of a script's later job](from-start-leaves-the-lasting-copy-of-a-later-job.md) | lesser fault | 4 | open |
@@ -97,6 +98,7 @@ Of 1080 bugs, 1043 are fixed and 37 are open.
 | [Under Slurm, a result's only holder that is resumed without its store strands the commit](under-slurm-a-lost-shared-store-strands-the-commit.md) | lost data | 3 | fixed |
 | [A coordinator that waited for a second store kept out two machines that could have begun](waiting-coordinator-keeps-out-two-that-could-begin.md) | hang | 3 | fixed |
 | [A late heartbeat passed for the second copy of input that cannot be read again](a-late-heartbeat-passes-for-a-second-copy-of-the-input.md) | broken promise | 4 | fixed |
+| [A damaged replica that had been made again was deleted when it was set aside a second time](a-part-that-is-set-aside-twice-is-deleted.md) | broken promise | 4 | fixed |
 | [A resume after a kill was taken for the word that a stalled holder is stopped](a-resume-after-a-kill-is-taken-for-the-word-that-a-holder-is-stopped.md) | wrong answer | 4 | fixed |
 | [A coordinator that wakes from a stall may end the job with one copy of its result](a-stalled-coordinator-ends-with-one-copy-of-the-result.md) | lesser fault | 4 | fixed |
 | [A status that is still on its way shortens the wait before a redo](a-status-on-its-way-shortens-the-wait-before-a-redo.md) | failed check | 4 | fixed |
@@ -1034,6 +1036,7 @@ Of 1080 bugs, 1043 are fixed and 37 are open.
 | [A reader that is not safe for threads ran on many, although the script had turned them off](the-scripts-scheduler-is-ignored.md) | wrong answer | 2 | fixed |
 | [`job.top` of an array in the state rounds integers beyond 2^53](top-of-a-state-rounds-large-integers.md) | wrong answer | 2 | fixed |
 | [A variable of netCDF4 or Zarr was matched to a field whose dates ran the other way](a-bare-variable-is-matched-against-the-order-of-dates.md) | wrong answer | 3 | fixed |
+| [A chunk that is larger than Dask says is cut](a-chunk-that-is-larger-than-dask-says-is-cut.md) | wrong answer | 3 | fixed |
 | [In C++, the library read freed memory if a callback returned a `const Array`](a-const-array-from-a-callback-dangles.md) | wrong answer | 3 | fixed |
 | [A script crashed or hung if it had dropped an open Dataset of netCDF4](a-dropped-netcdf-file-is-closed-on-another-thread.md) | crash | 3 | fixed |
 | [A `bw.Job` that its own callbacks name is never freed](a-job-that-its-callbacks-name-is-never-freed.md) | lesser fault | 3 | fixed |
