@@ -8,7 +8,7 @@ Group: input. Kind: wrong answer. Rank: 2. State: fixed.
 
 **Cause.** A derived file was known by a `_FillValue` of NaN, or by having no mark. Blocks write NetCDF without a `_FillValue`, so theirs passed for a model's own.
 
-**Fix.** A field without a `_FillValue` in a file that Blockwork has written gets the same checks.
+**Fix.** Every field in a file that Blockwork has written gets the same checks. We first asked for one without a `_FillValue`, and a check showed that an `encoding` then hid the land again. A file to which `to_netcdf` was given such an encoding cannot be told from a model's own, and means what it says.
 
 **Cost.** A census of such a file makes those checks, as it did for Zarr. An analytic flow in it may need `--land-is-marked`.
 

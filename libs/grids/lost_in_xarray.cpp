@@ -93,10 +93,9 @@ bool is_from_xarray(const FileVariable& field) {
   return std::isnan(field.info->number_or("_FillValue", 0));
 }
 
-// Blocks write reals without a `_FillValue`, whatever they have been computed from.
+// Its marks say nothing about the land of the field that it was computed from.
 bool is_from_a_job(const FileVariable& field) {
-  return field.file->attributes().contains("blockwork_version") &&
-         !field.info->attributes.contains("_FillValue");
+  return field.file->attributes().contains("blockwork_version");
 }
 
 // NEMO alone gives the files of u and v the same names for their axes and coordinates. Other models

@@ -50,13 +50,14 @@ def test_maps_with_an_axis_of_time_do_not_give_way_to_nominal_axes():
     assert_is_on_its_maps(xr.open_dataset("three.nc"))
 
 
-def test_land_that_compute_has_written_as_a_value_is_no_water():
+@pytest.mark.parametrize("encoding", [{}, dict.fromkeys("uv", {"_FillValue": -999.})])
+def test_land_that_compute_has_written_as_a_value_is_no_water(encoding):
     ocean = steady_vortex().assign_coords(time=WITH_A_GAP)
     for name in "uv":
         cells = np.rint(ocean[name].values * 1000).astype("i2")
         cells[:, 2:9, 2:9] = -32767
         ocean[name] = ocean[name].dims, cells, {"units": "cm/s", "scale_factor": .1}
     ocean.to_netcdf("run.nc")
-    bw.compute(xr.open_dataset("run.nc", chunks={}) / 100, "metres.nc", processes=1)
+    bw.compute(xr.open_dataset("run.nc", chunks={}) / 100, "metres.nc", encoding=encoding, processes=1)
     with pytest.raises((bw.BadInput, bw.JobFailed), match="land"):
         bw.census("metres.nc", units="m/s", processes=1)
