@@ -35,6 +35,11 @@ def test_a_copy_names_coordinates_that_xarray_has_not_decoded(opened, output, ap
     assert_is_on_its_maps(output)
 
 
+def test_an_attribute_of_that_name_that_holds_numbers_does_no_harm():
+    mooring = xr.DataArray([1., 2.], name="u", attrs={"coordinates": np.array([54.2, 7.9])})
+    assert list(bw.compute(mooring, "copy.nc", processes=1).values) == [1, 2]
+
+
 def test_maps_with_an_axis_of_time_do_not_give_way_to_nominal_axes():
     days = [mom5().isel(time=[day]) for day in range(3)]
     xr.concat(days[:1], "time", coords="all").to_netcdf("one.nc")
@@ -45,13 +50,14 @@ def test_maps_with_an_axis_of_time_do_not_give_way_to_nominal_axes():
     assert_is_on_its_maps(xr.open_dataset("three.nc"))
 
 
-def test_land_that_compute_has_written_as_a_value_is_no_water():
+@pytest.mark.parametrize("encoding", [{}, dict.fromkeys("uv", {"_FillValue": -999.})])
+def test_land_that_compute_has_written_as_a_value_is_no_water(encoding):
     ocean = steady_vortex().assign_coords(time=WITH_A_GAP)
     for name in "uv":
         cells = np.rint(ocean[name].values * 1000).astype("i2")
         cells[:, 2:9, 2:9] = -32767
         ocean[name] = ocean[name].dims, cells, {"units": "cm/s", "scale_factor": .1}
     ocean.to_netcdf("run.nc")
-    bw.compute(xr.open_dataset("run.nc", chunks={}) / 100, "metres.nc", processes=1)
+    bw.compute(xr.open_dataset("run.nc", chunks={}) / 100, "metres.nc", encoding=encoding, processes=1)
     with pytest.raises((bw.BadInput, bw.JobFailed), match="land"):
         bw.census("metres.nc", units="m/s", processes=1)

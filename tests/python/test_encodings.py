@@ -232,6 +232,15 @@ def test_so_is_one_that_is_no_index_of_dates(coords):
         append(days.isel(time=[0]))
 
 
+@pytest.mark.parametrize("times, attrs", [([0, -999, 1], {"_FillValue": -999}), ([0, 999, 1], {"missing_value": 999}),
+                                          ([0, -1, -2], {"units": "days since onset"})])
+def test_numbers_that_are_no_dates_are_not_compared(times, attrs):
+    days = xr.Dataset({"a": ("time", [1., 2, 3])}, {"time": ("time", times, {"units": "days since 2020-1-1"} | attrs)})
+    for day in range(3):
+        record = append(days.isel(time=[day]))
+    assert record.a.values.tolist() == [1, 2, 3]
+
+
 def test_but_profiles_are_appended_in_any_order():
     profiles = xr.Dataset({"a": ("profile", [1., 2])}, {"date": ("profile", DAYS[:2])})
     for one in 1, 0:
@@ -300,6 +309,15 @@ def test_a_missing_date_in_a_table_is_missing_for_every_reader(path):
     check_file(path, {"a": dates})
 
 
+def test_the_copies_of_results_with_text_have_a_common_limit(monkeypatch):
+    field = xr.DataArray(np.random.default_rng(0).random(100_000), dict(member="r1"), "x")
+    bw.compute(field, "a.nc", processes=1)
+    monkeypatch.setattr(read_back := bw._writing._read_back, "_MAX_TOTAL_COPIED_BYTES", 2.5 * os.path.getsize("a.nc"))
+    monkeypatch.setattr(read_back, "_managers", {})
+    assert all(bw.compute(field, f"{day}.nc", processes=1).equals(field) for day in range(3))
+    assert [hasattr(one, "copied_bytes") for one in read_back._managers.values()] == [True, True, False]
+
+
 BESIDE_A_RESULT = """
 result = bw.compute(field, "out.nc", processes=1)
 for _ in range(30):
@@ -346,12 +364,12 @@ def test_dates_that_are_stored_as_reals_do_not_come_back_a_second_early(units):
 
 
 @pytest.mark.parametrize("output", ["onset.nc", "onset.zarr"])
-@pytest.mark.parametrize("epoch", ["0001", "1950"])
-def test_nor_does_a_map_of_them_which_also_keeps_its_gaps(epoch, output):
-    dates = (np.datetime64("2020-01-01", "s") + 3600 * np.arange(24)).reshape(4, 6)
+@pytest.mark.parametrize("units", ["days since 0001", "hours since 0001", "days since 1950"])
+def test_nor_does_a_map_of_them_which_also_keeps_its_gaps(units, output):
+    dates = (np.datetime64("2020-01-01", "s") + 1200 * np.arange(24)).reshape(4, 6)
     dates[0] = dates[-1, -1] = "NaT"
     onset = bw.compute(xr.DataArray(dates, dims=("y", "x")).chunk(y=1), output, processes=1,
-                       encoding={"units": f"days since {epoch}-01-01", "calendar": "standard", "dtype": "f8"})
+                       encoding={"units": f"{units}-01-01", "calendar": "standard", "dtype": "f8"})
     np.testing.assert_array_equal(onset, dates)
     assert bw.reduce(onset.isnull(), "sum", processes=1) == 7
 
