@@ -15,4 +15,4 @@ With five, the simulator's story passed, but real processes still failed. There 
 
 **Test.** `DiskTrouble.FullDisksDoNotMakeOneBadMachineAFlawOfTheJob`, `DiskTrouble.NorDoTheyIfBothFaultsLast` and `HealthMonitor.DisksThatStayFullDoNotKeepAFlawedJobFromEnding`.
 
-**Cost.** While other disks are full, a real flaw is reported four recoveries later. [If the others cannot get past that round](a-machine-that-stays-bad-fails-a-job-whose-other-disks-stay-full.md), the job still fails.
+**Cost.** While other disks are full, a real flaw is reported four recoveries later. An error that strikes everywhere in a round that had passed before, as when a file is deleted, fails the job only once the full machines can run that round too. [If the others cannot get past that round](a-machine-that-stays-bad-fails-a-job-whose-other-disks-stay-full.md), the job still fails.
