@@ -99,6 +99,12 @@ TEST(DiskTrouble, NorIfTheOthersNeedRoomToCompute) {
               [&] { EXPECT_TRUE(has_finished); });
 }
 
+TEST(DiskTrouble, AJobThatSlidesEndsOnOneSlowDisk) {
+  const RunResult result = run_seed(75021407892, /*tracing=*/false);
+  known_issue("a-sliding-job-on-one-slow-disk-does-not-end-in-time",
+              [&] { EXPECT_FALSE(result.violation); });
+}
+
 // The others have been started again, and so only hold replicas.
 TEST(DiskTrouble, AJobGoesOnIfTheOnlyMachineThatMayWorkHasNoRoom) {
   struct Watcher : Observer {

@@ -1,6 +1,7 @@
 // Who retrieves the lasting copy, and when a job gives up on it.
 
 #include "coordinator_rig.hpp"
+#include "known_issue.hpp"
 
 namespace bw {
 namespace {
@@ -23,6 +24,18 @@ TEST(LastingSources, OthersTryAShardThatTwoMachinesCannotRead) {
   c.heartbeats[2].store.lasting.unretrievable = {TestCluster::manifest_of(1)};
   c.pass(1s);
   EXPECT_EQ(c.snapshot().replicas.sources().retrievers(shard), machine_ids({3, 0, 1}));
+}
+
+// The RecoveryPlanner asks this of the members together with the newcomers, here m2 and m3.
+TEST(LastingSources, ANewcomerIsAdmittedToTryAShardThatIsMissing) {
+  TestCluster c;
+  keep_only_the_lasting_copy(c);
+  const Shard& shard = c.record.commit->shards.front();
+  for (const int machine : {0, 1})
+    c.heartbeats[machine].store.lasting.unretrievable = {shard.manifest};
+  const bool can_be_had = c.snapshot().replicas.can_be_had(shard);
+  known_issue("a-late-machine-with-the-mount-is-not-asked-for-the-copy",
+              [&] { EXPECT_TRUE(can_be_had); });
 }
 
 TEST(LastingSources, AJobDoesNotGiveUpACopyForWhichNoDiskHasRoom) {
