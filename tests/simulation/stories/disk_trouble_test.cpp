@@ -1,5 +1,6 @@
 // What a disk that is full or cannot be read may cost, and what must not stay on one.
 
+#include "campaign.hpp"
 #include "known_issue.hpp"
 #include "stories/loss_story.hpp"
 
