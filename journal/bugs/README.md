@@ -5,7 +5,7 @@ the attempts that failed, its test, what a reviewer tried against the fix, and t
 and by how likely a user is to meet it.
 The open ones are the [known issues](../../README.md#known-issues). `tools/bug_index.py` writes this page.
 
-Of 1083 bugs, 1045 are fixed and 38 are open.
+Of 1084 bugs, 1044 are fixed and 40 are open.
 
 ## A replica counts only on evidence, and a job is done only when its own output is published
 
@@ -14,6 +14,7 @@ Of 1083 bugs, 1045 are fixed and 38 are open.
 | [A coordinator without the mount can spoil the lasting copy, if it holds every shard](a-coordinator-without-the-mount-can-spoil-the-lasting-copy.md) | lost data | 3 | open |
 | [A restored ledger that has the last commit is refused if it lacks a later recovery](a-restored-ledger-with-the-last-commit-is-refused.md) | broken promise | 3 | open |
 | [A holder that the user has declared stopped can still overwrite a file of `finish`](a-holder-that-was-declared-stopped-overwrites-a-file-of-finish.md) | wrong answer | 4 | open |
+| [A machine with the mount that comes during a pause is not asked for the lasting copy](a-late-machine-with-the-mount-is-not-asked-for-the-copy.md) | lost data | 4 | open |
 | [`--from-start` leaves the lasting copy of a script's later job](from-start-leaves-the-lasting-copy-of-a-later-job.md) | lesser fault | 4 | open |
 | [A finished job that was run again on new machines exited with 0 and wrote nothing](a-job-that-is-run-again-exits-0-with-no-output.md) | wrong answer | 1 | fixed |
 | [A moment in which the stores cannot be found loses the commit](a-moment-of-stale-handles-loses-the-commit.md) | lost data | 1 | fixed |
@@ -440,15 +441,15 @@ Of 1083 bugs, 1045 are fixed and 38 are open.
 | bug | kind | rank | state |
 | --- | --- | --- | --- |
 | [A pool computes afresh what the client has in a cache](a-pool-computes-what-the-client-has-cached.md) | wrong answer | 3 | open |
-| [A pool misses some settings that a job reaches only indirectly](a-pool-misses-a-private-setting.md) | wrong answer | 3 | open |
+| [A pool misses a setting that is read indirectly, if its module also holds other state](a-pool-misses-a-setting-beside-a-large-table.md) | wrong answer | 3 | open |
 | [A set of strings that a callback makes itself has another order on a pool, and in a resume](a-set-that-a-callback-makes-has-another-order.md) | unnoticed change | 3 | open |
 | [An undeclared file that is edited during a launch is not noticed](an-undeclared-file-that-is-edited-during-a-launch-is-not-noticed.md) | unnoticed change | 3 | open |
 | [A resume confuses two jobs with one fingerprint if the program skips the first](jobs-with-one-fingerprint-are-confused-if-one-is-skipped.md) | wrong answer | 3 | open |
 | [A call on the lazy result of one whose output is Zarr in a bucket is not closed](a-call-on-a-result-in-a-bucket-is-not-closed.md) | broken promise | 4 | open |
 | [A call on variables in the order of a set is not resumed](a-call-on-variables-in-the-order-of-a-set-is-not-resumed.md) | broken promise | 4 | open |
-| [A pool refuses a job for a module's variable that it does not use](a-pool-refuses-a-job-for-an-unused-variable.md) | lesser fault | 4 | open |
 | [A resume takes an unchanged job of some loops for another](a-resume-takes-a-job-of-some-loops-for-another.md) | broken promise | 4 | open |
 | [Machines with `--peers` refuse a job that began on one, if its input is on a local disk](peers-refuse-a-job-that-began-on-one-machine.md) | broken promise | 4 | open |
+| [A call on a variable in a NetCDF group counts as your own code](a-netcdf-group-passes-for-own-code.md) | lesser fault | 5 | open |
 | [Only one machine knew which file a finished job had read, and another gave the old result](a-finished-jobs-notes-were-known-to-one-machine.md) | wrong answer | 1 | fixed |
 | [A resume gives a job the result of one that the script has skipped](a-job-gets-the-result-of-a-skipped-one.md) | wrong answer | 1 | fixed |
 | [A machine whose ledger is mounted late passes for one of the first launch](a-late-mount-gives-the-ticket-of-the-first-launch.md) | wrong answer | 1 | fixed |
@@ -564,7 +565,6 @@ Of 1083 bugs, 1045 are fixed and 38 are open.
 | [A pool compiles a function of Numba with other values than the client did](a-pool-compiles-a-function-with-other-values.md) | wrong answer | 3 | fixed |
 | [A pool copies a value that a callback compares by its identity](a-pool-copies-a-value-that-is-compared-by-identity.md) | wrong answer | 3 | fixed |
 | [A pool drops an attribute that the script has set on a DataFrame](a-pool-drops-an-attribute-of-a-table.md) | wrong answer | 3 | fixed |
-| [A pool misses a setting that is read indirectly, if its module also holds other state](a-pool-misses-a-setting-beside-a-large-table.md) | wrong answer | 3 | fixed |
 | [A pool refuses a subclass of DataFrame that has `_metadata`](a-pool-refuses-a-subclass-of-dataframe.md) | broken promise | 3 | fixed |
 | [A pool softens a hard mask](a-pool-softens-a-hard-mask.md) | wrong answer | 3 | fixed |
 | [On a busy host, a returning machine's report still stopped a sound C++ job](a-question-to-the-trials-that-comes-in-parts-stops-a-sound-job.md) | broken promise | 3 | fixed |
@@ -827,6 +827,7 @@ Of 1083 bugs, 1045 are fixed and 38 are open.
 | [Once small disks have filled, all blocks gather on one machine, and no commit fits](blocks-gather-on-one-machine-once-small-disks-have-filled.md) | broken promise | 3 | open |
 | [A job still says "paused" while it restores blocks from a machine on probation](a-job-says-paused-while-it-restores-from-a-machine-on-probation.md) | lesser fault | 4 | open |
 | [A machine that stays bad fails the job if all others need room to compute, and have none](a-machine-that-stays-bad-fails-a-job-whose-other-disks-stay-full.md) | broken promise | 4 | open |
+| [A job that slides on one machine with a slow disk does not end in time, in the simulator](a-sliding-job-on-one-slow-disk-does-not-end-in-time.md) | failed check | 4 | open |
 | [Over a slow link, the parts of Parquet are sent several times, and the job may fail](slow-parts-of-parquet-are-sent-several-times.md) | broken promise | 4 | open |
 | [A network that dropped large packets was never noticed](black-hole-between-replica-partners-is-never-noticed.md) | hang | 1 | fixed |
 | [A coordinator that could not write the ledger was never replaced](coordinator-that-cannot-write-the-ledger-is-never-replaced.md) | hang | 1 | fixed |

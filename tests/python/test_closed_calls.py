@@ -251,6 +251,12 @@ def test_it_counts_which_of_two_files_with_one_name_size_and_time_is_which(sea, 
     assert identity("here/a", "here/b") == identity("copy/a", "copy/b") != identity("turned/b", "turned/a")
 
 
+@pytest.mark.known_issue("a-netcdf-group-passes-for-own-code")
+def test_a_call_on_a_group_of_netcdf_is_closed(sea):
+    xr.DataArray(np.ones((6, 8)), name="sst").to_netcdf("grouped.nc", group="surface")
+    assert is_closed(bw.reduce, xr.open_dataset("grouped.nc", group="surface", chunks={}).sst * 2, "mean")
+
+
 @pytest.mark.known_issue("a-call-on-a-result-in-a-bucket-is-not-closed")
 def test_a_call_on_a_result_in_a_bucket_is_closed(s3, request):
     normal = bw.reduce(xr.DataArray(np.ones((2, 4)), name="u"), "mean", "dim_0", output="s3://bucket/normal.zarr")
