@@ -305,4 +305,5 @@ These pages record what reviewers found. They are not decisions.
 | [last-seeds](reviews/last-seeds.md) | 200,000 new seeds of the simulator. No answer was wrong, but 12 failed, for seven causes. |
 | [first-fixes-of-66255f74](reviews/first-fixes-of-66255f74.md) | Three checks of 66255f74, three of its first fixes, and the tests that those changed. |
 | [second-fixes-of-66255f74](reviews/second-fixes-of-66255f74.md) | Three checks of those fixes as a whole, three of the next ones, 400,000 seeds, and the tests that changed. |
+| [fourth-fixes-of-66255f74](reviews/fourth-fixes-of-66255f74.md) | Eight more checks, two fixes that were undone, and the seeds that still fail. |
 | [third-fixes-of-66255f74](reviews/third-fixes-of-66255f74.md) | Ten more checks, the seeds, the programs of earlier guides, and the tests that changed. |

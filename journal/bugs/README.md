@@ -5,12 +5,13 @@ the attempts that failed, its test, what a reviewer tried against the fix, and t
 and by how likely a user is to meet it.
 The open ones are the [known issues](../../README.md#known-issues). `tools/bug_index.py` writes this page.
 
-Of 1084 bugs, 1044 are fixed and 40 are open.
+Of 1085 bugs, 1043 are fixed and 42 are open.
 
 ## A replica counts only on evidence, and a job is done only when its own output is published
 
 | bug | kind | rank | state |
 | --- | --- | --- | --- |
+| [A job for one machine never commits again once it has moved to another](a-job-of-one-node-never-commits-on-another.md) | broken promise | 2 | open |
 | [A coordinator without the mount can spoil the lasting copy, if it holds every shard](a-coordinator-without-the-mount-can-spoil-the-lasting-copy.md) | lost data | 3 | open |
 | [A restored ledger that has the last commit is refused if it lacks a later recovery](a-restored-ledger-with-the-last-commit-is-refused.md) | broken promise | 3 | open |
 | [A holder that the user has declared stopped can still overwrite a file of `finish`](a-holder-that-was-declared-stopped-overwrites-a-file-of-finish.md) | wrong answer | 4 | open |
@@ -34,7 +35,6 @@ Of 1084 bugs, 1044 are fixed and 40 are open.
 | [A commit that was set aside is taken up again from a copy that was never synced](a-commit-is-taken-up-again-from-an-unsynced-copy.md) | broken promise | 2 | fixed |
 | [One death between two jobs stopped a script on two machines](a-death-between-two-jobs-stops-a-script.md) | hang | 2 | fixed |
 | [A holder that had been given up on woke, and removed staged pieces that the commit covered](a-holder-that-wakes-removes-the-pieces-of-the-commit.md) | lost data | 2 | fixed |
-| [A job for one machine never committed again once it had moved to another](a-job-of-one-node-never-commits-on-another.md) | broken promise | 2 | fixed |
 | [A sound disk that needed over 30 s to read one shard counted as hung](a-large-shard-looks-like-a-hung-disk.md) | broken promise | 2 | fixed |
 | [A new fleet gave up a lasting copy that it was still downloading](a-lasting-copy-is-dropped-while-it-is-downloaded.md) | broken promise | 2 | fixed |
 | [A lasting copy is never made over a slow link to its bucket](a-lasting-copy-is-never-made-over-a-slow-link.md) | broken promise | 2 | fixed |
@@ -825,6 +825,7 @@ Of 1084 bugs, 1044 are fixed and 40 are open.
 | [A healthy machine whose link is full of input may be evicted as slow](a-link-that-is-full-of-input-counts-as-slow.md) | broken promise | 3 | open |
 | [A standby that is paused for a moment loses the coordinator's role to the next in line](a-paused-standby-loses-the-role-to-the-next-in-line.md) | broken promise | 3 | open |
 | [Once small disks have filled, all blocks gather on one machine, and no commit fits](blocks-gather-on-one-machine-once-small-disks-have-filled.md) | broken promise | 3 | open |
+| [Three seeds of the simulator fail, for causes that were not traced](three-seeds-fail-for-unknown-causes.md) | failed check | 3 | open |
 | [A job still says "paused" while it restores blocks from a machine on probation](a-job-says-paused-while-it-restores-from-a-machine-on-probation.md) | lesser fault | 4 | open |
 | [A machine that stays bad fails the job if all others need room to compute, and have none](a-machine-that-stays-bad-fails-a-job-whose-other-disks-stay-full.md) | broken promise | 4 | open |
 | [A job that slides on one machine with a slow disk does not end in time, in the simulator](a-sliding-job-on-one-slow-disk-does-not-end-in-time.md) | failed check | 4 | open |

@@ -1,6 +1,6 @@
-# A job for one machine never committed again once it had moved to another
+# A job for one machine never commits again once it has moved to another
 
-Group: commits. Kind: broken promise. Rank: 2. State: fixed.
+Group: commits. Kind: broken promise. Rank: 2. State: open.
 
 **Found by.** An independent check of the operator's tools (promise 250).
 
@@ -8,8 +8,8 @@ Group: commits. Kind: broken promise. Rank: 2. State: fixed.
 
 **Cause.** A commit could have one replica only if the job had one member, and the dead first node stays a member.
 
-**Fix.** A machine with `--machines 1` may commit alone, unless that would replace a commit which was made with two replicas.
+**Attempts.** b1946a12 let a machine with `--machines 1` commit alone. An independent check then saw one without the mount of the lasting copy start from the input, pass the old round, and give up the sound copy. That loses saved work, so it is undone. Left to try: only a replicated commit releases a copy that is set aside.
 
-**Test.** `test_lasting.py::test_a_job_for_one_machine_keeps_saving_on_each_new_one`.
+**To avoid it.** Ask for two nodes.
 
-**Cost.** None is known. One machine that goes on from a commit of several still saves nothing until a second comes.
+**Test.** `test_lasting.py::test_a_job_for_one_machine_keeps_saving_on_each_new_one`, which is expected to fail.

@@ -62,14 +62,10 @@ bool covers_each_block_once(const Commit& commit, std::uint32_t block_count) {
   return covered == BlockId(block_count + 1);
 }
 
-// A lone survivor may save the input, which replaces no other commit. A job for one machine may
-// save any round, unless it replaces a replicated commit.
-bool has_enough_holders(const Commit& commit, const Record& before, bool is_for_one_machine) {
-  const bool is_lone_job =
-      is_for_one_machine && !commit.replicated && !(before.commit && before.commit->replicated);
+// A lone survivor may save the input, which replaces no other commit.
+bool has_enough_holders(const Commit& commit, const Record& before) {
   const bool is_lone_input = !commit.replicated && !before.commit && commit.round == Round();
-  const std::size_t needed =
-      before.view->members.size() > 1 && !is_lone_job && !is_lone_input ? 2 : 1;
+  const std::size_t needed = before.view->members.size() > 1 && !is_lone_input ? 2 : 1;
   const auto is_replicated = [&](const Shard& shard) { return count_holders(shard) >= needed; };
   return std::ranges::all_of(commit.shards, is_replicated) &&
          (commit.output.manifest == Hash() || is_replicated(commit.output)) &&
@@ -180,7 +176,7 @@ bool keeps_every_schedule(const Record& before, const Record& next) {
 }  // namespace
 
 void require_valid_successor(const Record& before, const Record& next, std::uint32_t block_count,
-                             bool slides, bool is_for_one_machine) {
+                             bool slides) {
   if (!before.view) return;
   BW_REQUIRE(!before.outcome && next.run == before.run);
   BW_REQUIRE(committed_round_never_falls(before, next));
@@ -194,7 +190,7 @@ void require_valid_successor(const Record& before, const Record& next, std::uint
   if (is_new_commit(before, next)) {
     BW_REQUIRE(next.commit->generation == before.generation);
     BW_REQUIRE(covers_each_block_once(*next.commit, block_count));
-    BW_REQUIRE(has_enough_holders(*next.commit, before, is_for_one_machine));
+    BW_REQUIRE(has_enough_holders(*next.commit, before));
   }
   if (next.view != before.view) {
     BW_REQUIRE(admits_an_incarnation_once(*before.view, *next.view));

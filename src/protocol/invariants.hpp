@@ -8,6 +8,6 @@ namespace bw {
 // proposes, in release builds too, so a bug in a policy ends that node before it can do harm.
 // INVARIANTS.md explains each rule.
 void require_valid_successor(const Record& before, const Record& next, std::uint32_t block_count,
-                             bool slides = false, bool is_for_one_machine = false);
+                             bool slides = false);
 
 }  // namespace bw

@@ -189,8 +189,7 @@ std::shared_ptr<LedgerView::Proposal> LedgerView::remember_proposal(Bytes record
 
 void LedgerView::propose(Record next, Notes notes) {
   BW_REQUIRE(can_propose());
-  require_valid_successor(record_, next, context_.block_count(), context_.plan.slide.has_value(),
-                          context_.settings.may_begin_alone());
+  require_valid_successor(record_, next, context_.block_count(), context_.plan.slide.has_value());
   write_ = Write::in_flight;
   next.version = record_.version + 1;
   if (next.counters.commits != record_.counters.commits || next.is_done() ||

@@ -60,15 +60,14 @@ bool ClusterSnapshot::is_any_present(const std::function<bool(const Heartbeat&)>
   });
 }
 
-// A job for one machine keeps one replica to resume from, on whichever machine it runs. But no job
-// may replace a commit that has two replicas in that way. Input that is not
+// A job that never had a second machine keeps one replica to resume from. But a job that has lost
+// all machines but one must not replace a commit that has two replicas. Input that is not
 // re-readable is better on one disk than on none, and then gets its second replica by a repair.
 std::size_t ClusterSnapshot::replicas_needed(std::size_t targets) const {
   if (is_input_unsaved() && !record.commit) return std::min<std::size_t>(targets, 2);
   if (is_input_unsaved() && !is_commit_at_risk()) return 0;
   if (targets >= 2) return 2;
-  const bool is_replicated = record.commit && record.commit->replicated;
-  return settings.may_begin_alone() && !is_replicated ? targets : 0;
+  return view.members.size() == 1 && settings.may_begin_alone() ? targets : 0;
 }
 
 bool ClusterSnapshot::is_input_unsaved() const {

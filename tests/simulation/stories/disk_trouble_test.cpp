@@ -106,6 +106,14 @@ TEST(DiskTrouble, AJobThatSlidesEndsOnOneSlowDisk) {
               [&] { EXPECT_FALSE(result.violation); });
 }
 
+TEST(KnownIssue, ThreeUntracedSeedsPass) {
+  const auto fails = [](std::uint64_t seed) {
+    return static_cast<bool>(run_seed(seed, /*tracing=*/false).violation);
+  };
+  const bool has_failed = fails(83907994) || fails(521404397) || fails(25021404024);
+  known_issue("three-seeds-fail-for-unknown-causes", [&] { EXPECT_FALSE(has_failed); });
+}
+
 // The others have been started again, and so only hold replicas.
 TEST(DiskTrouble, AJobGoesOnIfTheOnlyMachineThatMayWorkHasNoRoom) {
   struct Watcher : Observer {
