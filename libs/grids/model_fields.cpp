@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <blockwork/io/calendar.hpp>
 #include <cmath>
 
 #include "grids/file_axes.hpp"
@@ -136,11 +135,6 @@ void set_fields(const Dataset& dataset, std::span<const FileVariable> us,
   model.axes.time_gaps = u.gaps();
   model.axes.depth = read_depth(us[0], dataset.files());
   set_times(u, model.axes);
-  if (u.time_units().find(" since ") != std::string::npos &&
-      !format_date(0, u.time_units(), u.calendar())) {
-    model.warnings.push_back(
-        fmt::format("the outputs have no dates, since times in '{}' name none", u.time_units()));
-  }
 }
 
 }  // namespace bw::grids

@@ -77,6 +77,10 @@ std::optional<Calendar> calendar_named(const std::string& name) {
 std::optional<double> seconds_in(std::string unit, Calendar calendar) {
   static const std::map<std::string, double> units{{"nanosecond", 1e-9},
                                                    {"microsecond", 1e-6},
+                                                   {"ns", 1e-9},
+                                                   {"us", 1e-6},
+                                                   {"ms", 1e-3},
+                                                   {"msec", 1e-3},
                                                    {"millisecond", 1e-3},
                                                    {"second", 1},
                                                    {"sec", 1},
@@ -87,9 +91,13 @@ std::optional<double> seconds_in(std::string unit, Calendar calendar) {
                                                    {"hr", 3600},
                                                    {"h", 3600},
                                                    {"day", day_seconds},
-                                                   {"d", day_seconds}};
+                                                   {"d", day_seconds},
+                                                   {"week", 7 * day_seconds},
+                                                   {"common_year", 365 * day_seconds}};
   if (unit.size() > 2 && unit.ends_with('s')) unit.pop_back();
   if (unit == "month" && calendar == Calendar::days_360) return 30 * day_seconds;
+  if (unit == "year" && calendar >= Calendar::no_leap)
+    return day_number({1, 1, 1}, calendar) * day_seconds;
   const auto found = units.find(unit);
   return found == units.end() ? std::nullopt : std::optional(found->second);
 }
@@ -151,6 +159,41 @@ std::optional<io::Conversion> io::time_conversion(const TimeUnits& from, const T
   const double shift = static_cast<double>(old->minute_seconds - wanted->minute_seconds) +
                        (old->more_seconds - wanted->more_seconds);
   return Conversion{old->unit_seconds / wanted->unit_seconds, shift / wanted->unit_seconds};
+}
+
+void io::count_spelled_dates(std::span<double> times, TimeUnits& units) {
+  static const std::map<std::string, int> fields_left_out{
+      {"day as %Y%m%d.%f", 0}, {"month as %Y%m.%f", 1}, {"year as %Y.%f", 2}};
+  const auto form = fields_left_out.find(units.units);
+  const std::optional<Calendar> calendar = calendar_named(units.calendar);
+  if (form == fields_left_out.end() || !calendar) return;
+  std::vector<double> counted(times.begin(), times.end());
+  for (double& time : counted) {
+    if (std::isnan(time)) continue;
+    if (!(time >= 0 && time * std::pow(100, form->second) < (max_year + 1) * 1e4)) return;
+    auto digits = static_cast<std::int64_t>(time);
+    for (int field = 0; field < form->second; ++field) digits = digits * 100 + 1;
+    const Date date{digits / 10000, digits / 100 % 100, digits % 100};
+    if (date.month < 1 || date.month > 12 || date.day < 1 || date.day > 31) return;
+    const std::int64_t first = day_number(date, *calendar);
+    const Date later = form->second == 1 && date.month < 12 ? Date{date.year, date.month + 1, 1}
+                                                            : Date{date.year + 1, 1, 1};
+    const std::int64_t days = form->second == 0 ? 1 : day_number(later, *calendar) - first;
+    time = static_cast<double>((first - day_number({1970, 1, 1}, *calendar)) * day_seconds) +
+           std::round((time - std::floor(time)) * static_cast<double>(days * day_seconds));
+  }
+  std::ranges::copy(counted, times.begin());
+  units.units = "seconds since 1970-01-01";
+}
+
+std::string io::why_no_dates(const TimeUnits& time) {
+  if (parse_epoch(time.units, time.calendar)) return "";
+  if (!calendar_named(time.calendar)) {
+    return fmt::format("the calendar '{}' is none of CF's; name one, such as noleap (ncatted)",
+                       time.calendar);
+  }
+  return fmt::format(
+      "times in '{}' name none; give units such as 'days since 1950-01-01' (ncatted)", time.units);
 }
 
 bool convert_times(std::span<double> times, const std::string& units, const std::string& calendar,

@@ -196,6 +196,7 @@ In undo(const Codec& codec, const Coords& chunk_shape, In in, Out out) {
     case delta:
     case scaling:
     case byte_swap:
+    case months:
       return out.first(undo_number_filter(codec, in, out));
   }
   throw Malformed("its codec is unknown");

@@ -27,9 +27,10 @@ struct Codec {
     lz4,  // a block that follows its decoded size, as numcodecs writes it
     bzip2,
     szip,   // its parameters are those of HDF5's filter
-    delta,  // these three are of number_filters.hpp
+    delta,  // these four are of number_filters.hpp
     scaling,
     byte_swap,
+    months,
   };
   Kind kind = Kind::zlib;
   std::vector<std::uint32_t> parameters{};

@@ -1,8 +1,10 @@
 #include "io/coordinates.hpp"
 
+#include <fmt/format.h>
 #include <xxhash.h>
 
 #include <algorithm>
+#include <blockwork/io/calendar.hpp>
 #include <cmath>
 #include <numeric>
 #include <set>
@@ -20,6 +22,23 @@ bool contains(const std::string& text, const char* part) {
 bool is_named_time(const VariableInfo& variable) {
   return variable.text("standard_name") == "time" || variable.text("axis") == "T" ||
          lowered(variable.name) == "time" || variable.name == "ocean_time";
+}
+
+// MOM's files may have only `calendar_type`. A calendar that `month_lengths` defines has no name.
+std::string calendar_of(const VariableInfo& time) {
+  for (const char* name : {"calendar", "calendar_type"}) {
+    if (const std::string text = time.text(name); !text.empty()) return text;
+    if (const double days = time.number_or(name, 0); days != 0) return fmt::format("{}", days);
+  }
+  return time.attributes.contains("month_lengths") ? "none" : "";
+}
+
+TimeUnits own_units(const VariableInfo& variable) {
+  TimeUnits own{written_units(variable), calendar_of(variable)};
+  const std::string origin = variable.text("time_origin");  // as Ferret writes it
+  if (!origin.empty() && scale_of(own.units, Quantity::duration)) own.units += " since " + origin;
+  respell_times(own.units, own.calendar);
+  return own;
 }
 
 // Such as the depths of a model whose levels move, which are as large as its fields.
@@ -86,18 +105,29 @@ const VariableInfo* time_coordinate(std::span<const VariableInfo> file,
   return unnamed.size() == 1 ? unnamed[0] : own;
 }
 
+const VariableInfo* unreadable_time(std::span<const VariableInfo> file,
+                                    const std::string& dimension) {
+  const auto found = std::ranges::find_if(file, [&](const VariableInfo& one) {
+    if (is_number(one.type) || one.shape.size() > 2) return false;
+    // WRF and MPAS have dates as text. In a classic file, text has an axis for its letters.
+    const bool is_time = is_named_time(one) || one.name == "Times" || one.name == "xtime";
+    if (dimension.empty()) return is_time && (one.shape.size() < 2 || one.shape[0] == 1);
+    return !one.shape.empty() && one.dimensions[0] == dimension &&
+           (is_time ||
+            (one.name == dimension && describe_axis(dimension, file).role == AxisRole::time));
+  });
+  return found == file.end() ? nullptr : &*found;
+}
+
 TimeUnits units_of(std::span<const VariableInfo> file, const VariableInfo& variable) {
-  const auto own = [](const VariableInfo& info) {
-    return TimeUnits{written_units(info), info.text("calendar")};
-  };
-  if (own(variable).units.empty()) {
+  if (written_units(variable).empty()) {
     for (const VariableInfo& other : file) {
       if (other.text("bounds") == variable.name || other.text("climatology") == variable.name) {
-        return own(other);
+        return own_units(other);
       }
     }
   }
-  return own(variable);
+  return own_units(variable);
 }
 
 bool is_auxiliary_coordinate(const FileIndex& file, const VariableInfo& variable) {

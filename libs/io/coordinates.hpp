@@ -21,7 +21,13 @@ bool may_be_time(std::span<const VariableInfo> file, const VariableInfo& variabl
 const VariableInfo* time_coordinate(std::span<const VariableInfo> file,
                                     const std::string& dimension);
 
-// Its `units` and `calendar`. The bounds of a coordinate have those of the coordinate.
+// The variable that would be the `time_coordinate`, but holds text or some other type that cannot
+// be read. Null if there is none.
+const VariableInfo* unreadable_time(std::span<const VariableInfo> file,
+                                    const std::string& dimension);
+
+// Its `units` and `calendar`, as CF spells them. The bounds of a coordinate have those of the
+// coordinate.
 TimeUnits units_of(std::span<const VariableInfo> file, const VariableInfo& variable);
 
 // Whether a variable says where cells are, although it is not named after a dimension.

@@ -8,7 +8,6 @@
 
 #include "io/data_type.hpp"
 #include "io/missing_values.hpp"
-#include "io/units.hpp"
 
 namespace bw {
 
@@ -20,13 +19,13 @@ std::string VariableInfo::text(const std::string& attribute) const {
 bool VariableInfo::is_marked_unsigned() const {
   const bool is_signed = type == DataType::int8 || type == DataType::int16 ||
                          type == DataType::int32 || type == DataType::int64;
-  return is_signed && io::lowered(text("_Unsigned")) == "true";
+  return is_signed && io::said_to_be_unsigned(*this) == true;
 }
 
 double VariableInfo::number_or(const std::string& attribute, double otherwise) const {
   const auto found = attributes.find(attribute);
   if (found == attributes.end()) return otherwise;
-  const std::vector<double> numbers = io::numbers_of(found->second);
+  const std::vector<double> numbers = io::as_numbers(found->second).numbers;
   return numbers.empty() ? otherwise : numbers[0];
 }
 
@@ -42,8 +41,37 @@ double bytes_in(std::span<const std::int64_t> shape, std::int64_t cell_bytes) {
   return bytes;
 }
 
+std::string why_meaningless(const VariableInfo& variable) {
+  for (const char* name : {"_FillValue", "missing_value", "scale_factor", "add_offset"}) {
+    const auto found = variable.attributes.find(name);
+    if (found != variable.attributes.end() && is_no_number(found->second))
+      return fmt::format("has an attribute {} that is not a number; correct it with ncatted", name);
+  }
+  for (const char* name : {"scale_factor", "add_offset"}) {
+    if (!variable.attributes.contains(name)) continue;
+    const std::vector<double> numbers = as_numbers(variable.attributes.at(name)).numbers;
+    for (const double number : numbers) {
+      if (!std::isfinite(number)) {
+        return fmt::format(
+            "has the {} {}, so its values are lost; pack the original again, with a "
+            "number and not NaN as its _FillValue (ncatted -a _FillValue,,o,f,-32767)",
+            name, number);
+      }
+      if (number != numbers[0])
+        return fmt::format("has several values of {}, where CF allows one; store it unpacked",
+                           name);
+    }
+  }
+  if (variable.type > DataType::float64 && variable.attributes.contains("_Unsigned") &&
+      !said_to_be_unsigned(variable).has_value()) {
+    return "has an attribute _Unsigned that is neither true nor false; correct it with ncatted";
+  }
+  return "";
+}
+
 std::string why_unreadable(const VariableInfo& variable) {
-  if (!is_number(variable.type)) return "does not hold integers, float32 or float64";
+  if (!is_number(variable.type))
+    return "does not hold integers, float32 or float64; convert it to one of those";
   if (variable.shape.size() > max_axes && surplus_axes(variable).empty()) {
     return fmt::format("has {} axes, and at most {} can be read", variable.shape.size(), max_axes);
   }
@@ -51,14 +79,7 @@ std::string why_unreadable(const VariableInfo& variable) {
       bytes_in(variable.shape, bytes_of(variable.type)) > max_array_bytes) {
     return "has an impossible shape, so the header is damaged";
   }
-  for (const char* name : {"_FillValue", "missing_value", "scale_factor", "add_offset"}) {
-    const auto found = variable.attributes.find(name);
-    if (found == variable.attributes.end()) continue;
-    if (!found->second.text.empty() && numbers_of(found->second).empty()) {
-      return fmt::format("has an attribute {} that is not a number; correct it with ncatted", name);
-    }
-  }
-  return "";
+  return why_meaningless(variable);
 }
 
 }  // namespace

@@ -137,8 +137,10 @@ void leave_out_surplus_axes(VariableInfo& variable, std::span<const VariableInfo
 // Adds the 1-D coordinates and the digests to the header of one of so many `files`.
 FileIndex completed(FileIndex header, std::size_t files) {
   const auto index = std::make_shared<FileIndex>(std::move(header));
-  for (VariableInfo& variable : index->variables)
+  for (VariableInfo& variable : index->variables) {
+    variable.type = meant_type(variable);
     leave_out_surplus_axes(variable, index->variables);
+  }
   const std::size_t threads = objects::is_url(index->path) ? max_threads_for_a_store : 1;
   in_parallel(index->variables.size(), threads, [&](std::size_t i) {
     const VariableInfo& variable = index->variables[i];

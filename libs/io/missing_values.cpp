@@ -3,8 +3,10 @@
 #include <algorithm>
 #include <blockwork/io/description.hpp>
 #include <cmath>
+#include <sstream>
 
 #include "io/data_type.hpp"
+#include "io/units.hpp"
 
 namespace bw::io {
 namespace {
@@ -17,19 +19,54 @@ constexpr std::tuple<float, double, std::int8_t, std::uint8_t, std::int16_t, std
     default_fills{0x1.ep122F, 0x1.ep122,  -127,           255,           -32767, 65535,
                   -INT32_MAX, UINT32_MAX, -INT64_MAX + 1, UINT64_MAX - 1};
 
+struct Range {
+  double least = -infinity;
+  double greatest = infinity;
+};
+
+// All that an integer variable can hold.
+Range range_of_type(DataType type, bool is_unsigned) {
+  return with_type(type, [&]<class T>(T) {
+    if (is_unsigned) return Range{0, std::ldexp(1, 8 * sizeof(T)) - 1};
+    return Range{static_cast<double>(std::numeric_limits<T>::lowest()),
+                 static_cast<double>(std::numeric_limits<T>::max())};
+  });
+}
+
+// Whether the variable's cells can hold the number as it is. With `_Unsigned`, a mark may be
+// written with either sign.
+bool fits(double number, const VariableInfo& variable) {
+  if (variable.type <= DataType::float64) return true;
+  const auto is_within = [&](Range range) {
+    return range.least <= number && number <= range.greatest;
+  };
+  return number == std::trunc(number) &&
+         (is_within(range_of_type(variable.type, false)) ||
+          is_within(range_of_type(meant_type(variable), variable.is_marked_unsigned())));
+}
+
+Attribute marks_in(const VariableInfo& variable, const char* name) {
+  const auto found = variable.attributes.find(name);
+  return found == variable.attributes.end() ? Attribute() : as_numbers(found->second);
+}
+
 // An attribute's values, cast to the variable's type T by the rule of docs/spec/fields.md.
 template <class T>
-std::vector<T> values_as(const VariableInfo& variable, const std::string& name) {
-  const auto found = variable.attributes.find(name);
-  if (found == variable.attributes.end()) return {};
+std::vector<T> values_as(const VariableInfo& variable, const char* name) {
+  const auto has_one_that_fits = [&](const char* other) {
+    return std::ranges::any_of(marks_in(variable, other).numbers,
+                               [&](double number) { return fits(number, variable); });
+  };
+  const bool must_fit = has_one_that_fits("_FillValue") || has_one_that_fits("missing_value");
+  const Attribute marks = marks_in(variable, name);
   std::vector<T> values;
-  if (std::is_integral_v<T> && !found->second.integers.empty()) {
-    for (const std::int64_t value : found->second.integers) values.push_back(static_cast<T>(value));
-    return values;
-  }
-  for (const double number : numbers_of(found->second)) {
+  for (std::size_t i = 0; i < marks.numbers.size(); ++i) {
+    const double number = marks.numbers[i];
+    if (must_fit && !fits(number, variable)) continue;
     if constexpr (std::is_floating_point_v<T>) {
       values.push_back(static_cast<T>(number));
+    } else if (i < marks.integers.size()) {
+      values.push_back(static_cast<T>(marks.integers[i]));
     } else if (std::abs(number) < 0x1p63) {
       values.push_back(static_cast<T>(static_cast<std::int64_t>(number)));
     } else if (std::abs(number) > 0x1p64) {
@@ -58,20 +95,6 @@ void set_marks(Storage& storage, const VariableInfo& variable) {
   storage.encoding.missing = std::move(values);
 }
 
-struct Range {
-  double least = -infinity;
-  double greatest = infinity;
-};
-
-// All that an integer variable can hold.
-Range range_of_type(const Encoding& encoding) {
-  return with_type(encoding.type(), [&]<class T>(T) {
-    if (encoding.is_unsigned) return Range{0, std::ldexp(1, 8 * sizeof(T)) - 1};
-    return Range{static_cast<double>(std::numeric_limits<T>::lowest()),
-                 static_cast<double>(std::numeric_limits<T>::max())};
-  });
-}
-
 Range packed(Range range, const Encoding& encoding) {
   const double first = (range.least - encoding.offset) / encoding.scale;
   const double second = (range.greatest - encoding.offset) / encoding.scale;
@@ -88,7 +111,7 @@ std::optional<Range> as_stored(Range range, const Attribute& attribute, const En
     return is_left_over ? std::nullopt : std::optional(range);
   }
   if (attribute.integers.empty()) return packed(range, encoding);  // as in NCEP's reanalyses
-  const Range possible = range_of_type(encoding);
+  const Range possible = range_of_type(encoding.type(), encoding.is_unsigned);
   for (double* bound : {&range.least, &range.greatest}) {
     if (std::isinf(*bound)) continue;
     if (encoding.is_unsigned && *bound < 0) *bound += possible.greatest + 1;
@@ -102,11 +125,12 @@ Range valid_range_of(const VariableInfo& variable, const Encoding& encoding) {
   const auto read = [&](const char* name, bool has_least, bool has_greatest) {
     const auto found = variable.attributes.find(name);
     if (found == variable.attributes.end()) return std::optional<Range>();
-    const std::vector<double>& numbers = found->second.numbers;
+    const Attribute bounds = as_numbers(found->second);
+    const std::vector<double>& numbers = bounds.numbers;
     if (numbers.size() != (has_least && has_greatest ? 2 : 1)) return std::optional<Range>();
     return as_stored(
-        {has_least ? numbers.front() : -infinity, has_greatest ? numbers.back() : infinity},
-        found->second, encoding);
+        {has_least ? numbers.front() : -infinity, has_greatest ? numbers.back() : infinity}, bounds,
+        encoding);
   };
   if (const std::optional<Range> both = read("valid_range", true, true)) return *both;
   const Range one = read("valid_min", true, false).value_or(Range());
@@ -120,7 +144,7 @@ Range valid_range_of(const VariableInfo& variable, const Encoding& encoding) {
 bool is_meant_unpacked(Range range, const VariableInfo& variable, const Encoding& encoding) {
   const auto has_other_integers = [&](const char* name) {
     const auto found = variable.attributes.find(name);
-    return found != variable.attributes.end() && !found->second.integers.empty() &&
+    return found != variable.attributes.end() && !as_numbers(found->second).integers.empty() &&
            found->second.type != variable.type;
   };
   const double steps = range.greatest - range.least;
@@ -147,8 +171,24 @@ void set_valid_range(Encoding& encoding, const VariableInfo& variable) {
 
 }  // namespace
 
+DataType meant_type(const VariableInfo& variable) {
+  using enum DataType;
+  const DataType type = variable.type;
+  const bool is_unsigned = type == uint8 || type == uint16 || type == uint32 || type == uint64;
+  // In DataType, each signed type is followed by the unsigned one.
+  const bool is_marked_signed = is_unsigned && said_to_be_unsigned(variable) == false;
+  return is_marked_signed ? static_cast<DataType>(static_cast<int>(type) - 1) : type;
+}
+
+std::optional<bool> said_to_be_unsigned(const VariableInfo& variable) {
+  const std::string word = lowered(variable.text("_Unsigned"));
+  const double number = variable.number_or("_Unsigned", NAN);  // as for a boolean of JSON
+  if (word == "true" || number == 1) return true;
+  return word == "false" || number == 0 ? std::optional(false) : std::nullopt;
+}
+
 void set_missing_values(Storage& storage, const VariableInfo& variable) {
-  with_type(variable.type, [&]<class T>(T) { set_marks<T>(storage, variable); });
+  with_type(meant_type(variable), [&]<class T>(T) { set_marks<T>(storage, variable); });
   set_valid_range(storage.encoding, variable);
 }
 
@@ -161,11 +201,29 @@ void settle_valid_ranges(FileIndex& file, OutsideValidRange outside) {
   }
 }
 
-std::vector<double> numbers_of(const Attribute& attribute) {
-  if (attribute.text.empty()) return attribute.numbers;
-  char* end = nullptr;
-  const double value = std::strtod(attribute.text.c_str(), &end);
-  return *end == '\0' ? std::vector{value} : std::vector<double>();
+Attribute as_numbers(const Attribute& attribute) {
+  if (attribute.text.empty()) return attribute;
+  std::string text = attribute.text;
+  // A comma alone may be a decimal point.
+  for (std::size_t at = text.find(", "); at != std::string::npos; at = text.find(", ", at))
+    text[at] = ' ';
+  std::istringstream words(text);
+  Attribute found;
+  for (std::string word; words >> word;) {
+    char* end = nullptr;
+    found.numbers.push_back(std::strtod(word.c_str(), &end));
+    if (*end != '\0') return attribute;
+    errno = 0;
+    const std::int64_t whole = std::strtoll(word.c_str(), &end, 10);
+    if (*end == '\0' && errno == 0) found.integers.push_back(whole);
+  }
+  if (found.integers.size() != found.numbers.size()) found.integers.clear();
+  found.type = found.integers.empty() ? DataType::float64 : DataType::int64;
+  return found;
+}
+
+bool is_no_number(const Attribute& attribute) {
+  return attribute.type == DataType::other || !as_numbers(attribute).text.empty();
 }
 
 }  // namespace bw::io

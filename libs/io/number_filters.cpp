@@ -4,6 +4,7 @@
 #include <array>
 #include <bit>
 #include <blockwork/errors.hpp>
+#include <chrono>
 
 #include "io/data_type.hpp"
 
@@ -35,10 +36,23 @@ T sum_of(T a, T b) {
     return static_cast<T>(static_cast<std::uint64_t>(a) + static_cast<std::uint64_t>(b));
 }
 
+// A date that is out of range becomes NumPy's NaT.
+std::int64_t days_for_months(std::int64_t steps, std::uint32_t months_in_a_step) {
+  using namespace std::chrono;
+  constexpr double max_months = 12 * 30'000;
+  const double count = static_cast<double>(steps) * months_in_a_step;
+  if (std::abs(count) > max_months) return INT64_MIN;
+  return sys_days((1970y / January + months(static_cast<int>(count))) / 1)
+      .time_since_epoch()
+      .count();
+}
+
 void check_parameters(const Codec& codec) {
   const std::vector<std::uint32_t>& words = codec.parameters;
   const bool is_scaling = codec.kind == Codec::Kind::scaling;
-  if (words.size() < (is_scaling ? 6U : 1U) ||
+  if (words.size() < (is_scaling                          ? 6U
+                      : codec.kind == Codec::Kind::months ? 3U
+                                                          : 1U) ||
       std::max(words[0], words[is_scaling ? 1 : 0]) > static_cast<std::uint32_t>(DataType::uint64))
     throw Malformed("a filter on numbers has the wrong parameters");
 }
@@ -60,6 +74,11 @@ Codec byte_swap_filter(DataType type) {
   return {Codec::Kind::byte_swap, {static_cast<std::uint32_t>(type)}};
 }
 
+Codec months_filter(std::uint32_t months_in_a_step, bool swapped) {
+  return {Codec::Kind::months,
+          {static_cast<std::uint32_t>(DataType::int64), months_in_a_step, swapped ? 1U : 0U}};
+}
+
 double growth_by_scaling(const Codec& codec) {
   check_parameters(codec);
   const auto bytes = [&](int at) {
@@ -73,6 +92,14 @@ std::size_t undo_number_filter(const Codec& codec, std::span<const std::byte> in
                                std::span<std::byte> out) {
   const std::vector<std::uint32_t>& words = codec.parameters;
   check_parameters(codec);
+  if (codec.kind == Codec::Kind::months) {
+    const auto in_order = [&](std::uint64_t bits) {
+      return words[2] != 0 ? __builtin_bswap64(bits) : bits;
+    };
+    return transform<std::uint64_t, std::uint64_t>(in, out, [&](std::uint64_t steps, std::size_t) {
+      return in_order(days_for_months(static_cast<std::int64_t>(in_order(steps)), words[1]));
+    });
+  }
   return with_type(static_cast<DataType>(words.at(0)), [&]<class T>(T sum) {
     if (codec.kind == Codec::Kind::delta) {
       return transform<T, T>(

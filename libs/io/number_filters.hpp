@@ -15,6 +15,8 @@ Codec delta_filter(DataType type);
 Codec scaling_filter(DataType type, DataType stored, double scale, double offset);
 // Puts numbers into the other byte order, since those two need this processor's.
 Codec byte_swap_filter(DataType type);
+// Turns NumPy's dates that count steps of so many months from 1970 into ones that count days.
+Codec months_filter(std::uint32_t months_in_a_step, bool swapped);
 
 // How many times larger than the values its stored numbers are, and at least 1.
 double growth_by_scaling(const Codec& codec);

@@ -95,7 +95,9 @@ class Coordinate {
  public:
   void compare(const DataFile& file, const VariableInfo& info) {
     const io::Storage& storage = storage_of(file, info);
-    if (!storage.unreadable.empty()) return;
+    // Text is compared as labels. Any other axis that cannot be read is refused by the next line.
+    const bool is_axis = info.dimensions == std::vector{info.name} && info.type != DataType::text;
+    if (!storage.unreadable.empty() && !is_axis) return;
     const Variable variable = file.variable(info.name);
     const std::string what = info.name + " coordinate";
     const Variable values = io::converted(variable, meaning_.compare(variable, what));
@@ -218,6 +220,7 @@ Series::Series(const std::vector<Variable>& parts, int axis, const JoinOptions& 
       ignore_dates_(options.ignore_dates),
       values_(compare_and_join(parts, axis, options)) {
   read_times(parts);
+  explain_lack_of_dates();
   if (ignore_dates_) return;
   check_dates_rise();
   look_for_gaps();

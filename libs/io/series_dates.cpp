@@ -31,16 +31,19 @@ void check_steps_fit(const io::FileIndex& file, std::int64_t steps) {
 // The times that one file has for the steps along a dimension, or for itself.
 struct FileTimes {
   io::TimeUnits units;
-  std::vector<double> values;  // empty if it has none
-  double precision = 0;        // relative to a value
+  std::vector<double> values;                // empty if it has none
+  double precision = 0;                      // relative to a value
+  const VariableInfo* unreadable = nullptr;  // the times, if they are there but hold no numbers
 
   FileTimes(const DataFile& file, const std::string& dimension) {
     const VariableInfo* info = io::time_coordinate(file.variables(), dimension);
+    if (info != nullptr) units = io::units_of(file.variables(), *info);
+    if (units.units.empty()) unreadable = io::unreadable_time(file.variables(), dimension);
     if (info == nullptr) return;
-    units = io::units_of(file.variables(), *info);
     const Variable time = file.variable(info->name);
     check_steps_fit(file.index(), time.box().cells());
     std::ranges::copy(time.sample<double>(time.box()).values(), std::back_inserter(values));
+    io::count_spelled_dates(values, units);
     precision = info->type == DataType::float32 ? 0x1p-24 : 0;
   }
 
@@ -78,6 +81,10 @@ bool are_fields_alike(const DataFile& file, const VariableInfo& variable,
          !is_coordinate(file, variable) && !is_grid_file(file) && !is_grid_file(other_file);
 }
 
+std::string no_dates(const std::string& path, const std::string& reason) {
+  return fmt::format("warning: {}: the outputs have no dates, since {}", path, reason);
+}
+
 // The steps from each time to the next, the shortest first.
 std::vector<double> steps_of(const std::vector<double>& times) {
   std::vector<double> steps;
@@ -106,6 +113,18 @@ void Series::read_times(const std::vector<Variable>& parts) {
   calendar_ = wanted.calendar;
   for (std::size_t i = 0; i < parts.size(); ++i) {
     const FileTimes& own = all[i];
+    if (own.unreadable != nullptr) {
+      const std::string& path = parts[i].layout().first_file->path;
+      const std::string reason = fmt::format(
+          "the times in '{}' {}", own.unreadable->name,
+          own.unreadable->type == DataType::text ? "are text" : "have a type that cannot be read");
+      if (!ignore_dates_ && values_.shape()[axis_] > 1) {
+        io::refuse(path, fmt::format("{}, so their order and gaps cannot be checked; store them as "
+                                     "numbers with units, {}",
+                                     reason, or_ignore_dates));
+      }
+      if (warnings_.empty()) warnings_.push_back(no_dates(path, reason));
+    }
     const std::optional<io::Conversion> conversion = io::time_conversion(own.units, wanted);
     if (!conversion && !own.units.units.empty() && !ignore_dates_) {
       io::refuse(
@@ -121,6 +140,23 @@ void Series::read_times(const std::vector<Variable>& parts) {
       times_.push_back(are_known ? (*conversion)(own.values[step]) : NAN);
       errors_.push_back(are_known ? own.error(own.values[step], *conversion) : 0);
     }
+  }
+}
+
+void Series::explain_lack_of_dates() {
+  const bool has_epoch = io::lowered(time_units_).find(" since ") != std::string::npos;
+  if (!warnings_.empty() || times_.empty() || (!has_epoch && io::is_even({time_units_}))) return;
+  if (const std::string reason = io::why_no_dates({time_units_, calendar_}); !reason.empty())
+    return warnings_.push_back(no_dates(path(0), reason));
+  // If the least and the greatest of the times have dates, so do all that lie between.
+  const auto [least, greatest] = std::ranges::minmax_element(times_);
+  for (const auto time : {std::ranges::find_if(times_, [](double one) { return std::isnan(one); }),
+                          least, greatest}) {
+    if (time == times_.end() || format_date(*time, time_units_, calendar_)) continue;
+    const std::size_t snapshot = time - times_.begin();
+    return warnings_.push_back(
+        no_dates(path(snapshot), fmt::format("the time of snapshot {} is {}", snapshot,
+                                             std::isnan(*time) ? "missing" : "out of range")));
   }
 }
 

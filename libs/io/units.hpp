@@ -1,6 +1,7 @@
 #pragma once
 
 #include <optional>
+#include <span>
 #include <string>
 #include <string_view>
 
@@ -30,6 +31,12 @@ std::optional<Conversion> time_conversion(const TimeUnits& from, const TimeUnits
 // Whether times in these units are proportional to the time that passes. Those in CDO's
 // "day as %Y%m%d.%f" are not.
 inline bool is_even(const TimeUnits& time) { return time.units.find('%') == std::string::npos; }
+
+// Turns times in such units into seconds since 1970, unless one of them spells no date.
+void count_spelled_dates(std::span<double> times, TimeUnits& units);
+
+// Why format_date() gives nothing for any time in these units, or "" if it does give dates.
+std::string why_no_dates(const TimeUnits& time);
 
 std::string lowered(std::string text);
 

@@ -73,6 +73,16 @@ Joining::Start find_by_count(const Joining& joining, const Extent& base, const A
 }  // namespace
 
 void Joining::convert_times(Axes& axes) const {
+  // A record that was begun without dates, since its times were not understood, goes on without.
+  std::pair respelled(note.time_units, note.calendar);
+  bw::respell_times(respelled.first, respelled.second);
+  if (!bw::format_date(0, note.time_units, note.calendar) && respelled.second == axes.calendar &&
+      (axes.time.units == respelled.first ||
+       axes.time.units.starts_with(respelled.first + " since "))) {
+    axes.time.units = note.time_units;
+    axes.calendar = note.calendar;
+    axes.dates.clear();
+  }
   const bool are_converted = axes.has_converted_times || axes.time.units != note.time_units;
   if (axes.time.values.empty() != note.now.times.empty() ||
       !bw::convert_times(axes.time.values, axes.time.units, axes.calendar, note.time_units,

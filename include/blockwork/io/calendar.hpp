@@ -20,6 +20,11 @@ namespace bw {
 std::optional<std::string> format_date(double value, const std::string& units,
                                        const std::string& calendar);
 
+// Rewrites units and a calendar that a model has spelled in its own way, such as "days since 1980"
+// and THIRTY_DAY_MONTHS, as CF spells them, which is what the other functions here take. Whatever
+// is so already, or is unknown, stays as it is.
+void respell_times(std::string& units, std::string& calendar);
+
 // The seconds from 1970 to a date that format_date() has given, as a timestamp counts them. Returns
 // nothing unless the date is a Gregorian one, which in the standard calendar it is from 1582-10-15.
 std::optional<std::int64_t> timestamp_of(const std::string& date, const std::string& calendar);

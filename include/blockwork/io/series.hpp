@@ -9,6 +9,7 @@
 //   the name of a dimension, the spelling of units     nothing
 //   the order of the axes, a coordinate, other units   BadInput, with the file and the remedy
 //   the calendar; dates that fall or repeat            the same, unless `ignore_dates` is set
+//   anything, if their times cannot be read            likewise
 //
 // What a file leaves unsaid contradicts nothing.
 
@@ -58,7 +59,8 @@ class Series {
   // Throws BadInput unless each snapshot has the date of the other series' snapshot in its place.
   void check_same_dates(const Series& other);
 
-  // Lines for the user, on a gap in the dates, and on times without units that are out of order.
+  // Lines for the user: on a gap in the dates, on times without units that are out of order, and on
+  // why times give no dates.
   const std::vector<std::string>& warnings() const { return warnings_; }
 
  private:
@@ -69,6 +71,7 @@ class Series {
   };
 
   void read_times(const std::vector<Variable>& parts);
+  void explain_lack_of_dates();
   void check_dates_rise();
   void look_for_gaps();
   void object(std::size_t snapshot, const std::string& reason);

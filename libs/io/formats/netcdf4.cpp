@@ -39,7 +39,8 @@ class NetcdfHeader {
                                         : nc_open(name.c_str(), NC_NOWRITE, &id_);
     if (status == NC_NOERR) return;
     refuse_newer_hdf5(file, image);
-    refuse(path_, fmt::format("cannot be read ({}); it is truncated, damaged or not NetCDF",
+    refuse(path_, fmt::format("cannot be read ({}); it is truncated, damaged or not NetCDF: copy "
+                              "it again, or convert it (cdo -f nc4 copy)",
                               nc_strerror(status)));
   }
   NetcdfHeader(const NetcdfHeader&) = delete;

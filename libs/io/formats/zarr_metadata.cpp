@@ -7,12 +7,15 @@
 #include <blockwork/io/description.hpp>
 #include <charconv>
 #include <numeric>
+#include <set>
 
 #include "io/data_type.hpp"
 #include "io/number_filters.hpp"
 
 namespace bw::io {
 namespace {
+
+using namespace zarr;
 
 constexpr bool is_big_endian = std::endian::native == std::endian::big;
 
@@ -26,35 +29,20 @@ struct Unreadable : std::runtime_error {
       fmt::format("uses the unknown codec '{}'; store it with Blosc, zstd or gzip", name));
 }
 
-void require(bool condition, const char* otherwise) {
-  if (!condition) throw Malformed(otherwise);
+[[noreturn]] void unknown_setting(const std::string& codec, const char* name, const Json& value) {
+  throw Unreadable(
+      fmt::format("has the {} {:.40} for its codec '{}', which has no known meaning; correct that, "
+                  "or write the "
+                  "store again",
+                  name, value.dump(-1, ' ', /*ensure_ascii=*/true), codec));
 }
 
-// Null if it is absent.
-const Json& member(const Json& object, const char* name) {
-  static const Json null;
-  return object.is_object() && object.contains(name) ? object[name] : null;
-}
-
-template <class T>
-T member_or(const Json& object, const char* name, T otherwise) {
-  return member(object, name).is_null() ? otherwise : object[name].get<T>();
-}
-
-// Version 3 names an extension by a string, or by an object with its configuration.
-std::string name_of(const Json& extension) {
-  return (extension.is_string() ? extension : extension.at("name")).get<std::string>();
-}
-const Json& configuration(const Json& extension) { return member(extension, "configuration"); }
-
-std::vector<std::int64_t> lengths(const Json& list) {
-  require(list.is_array(), "a shape is not a list");
-  std::vector<std::int64_t> values;
-  for (const Json& length : list) {
-    require(length.is_number_unsigned() && length <= INT64_MAX, "a length is not a whole number");
-    values.push_back(length.get<std::int64_t>());
-  }
-  return values;
+// Whether a setting that has two possible values has the `other`, rather than the `usual` or none.
+bool chooses(const std::string& codec, const Json& settings, const char* name, const char* usual,
+             const char* other) {
+  const Json& value = member(settings, name);
+  if (!value.is_null() && value != usual && value != other) unknown_setting(codec, name, value);
+  return value == other;
 }
 
 Coords chunk_shape(const Json& list, const VariableInfo& variable) {
@@ -71,47 +59,9 @@ Coords chunk_shape(const Json& list, const VariableInfo& variable) {
   return shape;
 }
 
-std::optional<double> real_number(const Json& value) {
-  if (value.is_number()) return value.get<double>();
-  if (value.is_boolean()) return value.get<bool>() ? 1 : 0;
-  if (value == "NaN") return std::numeric_limits<double>::quiet_NaN();
-  if (value == "Infinity") return std::numeric_limits<double>::infinity();
-  if (value == "-Infinity") return -std::numeric_limits<double>::infinity();
-  return std::nullopt;
-}
-
-Attribute to_attribute(const Json& value) {
-  if (value.is_object() || value.is_null()) return {};
-  Attribute attribute;
-  std::vector<std::string> words;
-  for (const Json& element : value) {  // a value that is no list is its own only element
-    if (const std::optional<double> number = real_number(element)) {
-      attribute.numbers.push_back(*number);
-      if (element.is_number_integer()) attribute.integers.push_back(element.get<std::int64_t>());
-    } else if (element.is_string()) {
-      words.push_back(element.get<std::string>());
-    }
-  }
-  if (words.size() == value.size())
-    return {DataType::text, fmt::format("{}", fmt::join(words, " "))};
-  if (attribute.numbers.size() != value.size()) return {};
-  if (attribute.integers.size() != value.size()) attribute.integers.clear();
-  attribute.type = attribute.integers.empty() ? DataType::float64 : DataType::int64;
-  return attribute;
-}
-
-// In version 3, xarray writes a real _FillValue as the base64 of a little-endian float64.
-std::optional<double> from_base64(std::string_view text) {
-  constexpr std::string_view digits =
-      "ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz0123456789+/";
-  if (text.size() != 12 || text.find_first_not_of(digits) != 11 || text[11] != '=') return {};
-  std::uint64_t bits = 0;
-  for (const char digit : text.substr(0, 10)) bits = bits << 6 | digits.find(digit);
-  return std::bit_cast<double>(__builtin_bswap64(bits << 4 | digits.find(text[10]) >> 2));
-}
-
 // The stored form of an array's fill_value. Without one, Zarr reads absent chunks as zeros.
 std::string stored_fill(const Json& value, const Encoding& encoding) {
+  if (value == "NaT") return stored_fill(INT64_MIN, encoding);
   return with_type(encoding.type(), [&]<class T>(T fill) {
     if (value.is_number_integer()) {
       fill = value.get<T>();
@@ -136,66 +86,49 @@ std::string stored_fill(const Json& value, const Encoding& encoding) {
   });
 }
 
-// By the names of both versions; those of version 2 come after a letter for the byte order.
-DataType data_type(const std::string& name) {
-  using enum DataType;
-  static const std::map<std::string, DataType> types{
-      {"f4", float32},      {"f8", float64},      {"i1", int8},     {"u1", uint8},
-      {"i2", int16},        {"u2", uint16},       {"i4", int32},    {"u4", uint32},
-      {"i8", int64},        {"u8", uint64},       {"b1", uint8},    {"bool", uint8},
-      {"float32", float32}, {"float64", float64}, {"int8", int8},   {"uint8", uint8},
-      {"int16", int16},     {"uint16", uint16},   {"int32", int32}, {"uint32", uint32},
-      {"int64", int64},     {"uint64", uint64},   {"string", text}, {"O", text}};
-  const auto found = types.find(name);
-  if (found != types.end()) return found->second;
-  const bool is_text = name.starts_with('S') || name.starts_with('U') || name.ends_with("_bytes") ||
-                       name.find("_utf") != std::string::npos;
-  return is_text ? text : other;
+// The NetCDF library shuffles by the size of the cells, and writes 0 for that, in some versions as
+// text. To numcodecs, the number 0 means that nothing is shuffled.
+std::uint32_t shuffled_bytes(const Json& setting, const Array& array, std::uint32_t if_absent) {
+  if (setting.is_null()) return if_absent;
+  const Json size =
+      setting.is_string() ? Json::parse(setting.get<std::string>(), nullptr, false) : setting;
+  if (!size.is_number_unsigned() || size > UINT32_MAX)
+    unknown_setting("shuffle", "elementsize", setting);
+  if (size != 0) return size.get<std::uint32_t>();
+  const auto cell_bytes = static_cast<std::uint32_t>(bytes_of(array.variable.type));
+  if (setting.is_string() || array.is_from_netcdf || cell_bytes == 1) return cell_bytes;
+  throw Unreadable(fmt::format(
+      "is shuffled with an elementsize of 0, which has two meanings; set that to {} if the NetCDF "
+      "library wrote it, or else to 1",
+      cell_bytes));
 }
 
-VariableInfo describe(const std::string& name, const Json& array, const Json& dimensions,
-                      const Json& attributes) {
-  VariableInfo variable;
-  variable.name = name;
-  variable.shape = lengths(array.at("shape"));
-  variable.attributes = zarr_attributes(attributes);
-  variable.attributes.erase("_ARRAY_DIMENSIONS");
-  for (std::size_t axis = 0; axis < variable.shape.size(); ++axis) {
-    const bool is_named =
-        dimensions.is_array() && axis < dimensions.size() && dimensions[axis].is_string();
-    variable.dimensions.push_back(is_named ? dimensions[axis].get<std::string>()
-                                           : fmt::format("dim_{}", axis));
-  }
-  return variable;
-}
-
-// A codec from bytes to bytes.
-Codec byte_codec(std::string name, const Json& settings) {
+// A codec from bytes to bytes. The settings of a compressor matter only to the writer, since its
+// output repeats those that a reader needs.
+Codec byte_codec(const std::string& full_name, const Json& settings, const Array& array) {
   using enum Codec::Kind;
   static const std::map<std::string, Codec::Kind> kinds{
       {"blosc", blosc}, {"zstd", zstd}, {"gzip", gzip},     {"zlib", zlib},
       {"lz4", lz4},     {"bz2", bzip2}, {"crc32c", crc32c}, {"fletcher32", fletcher32}};
-  if (name.starts_with("numcodecs.")) name.erase(0, name.find('.') + 1);
+  const bool is_wrapped = full_name.starts_with("numcodecs.");  // as in version 3
+  const std::string name = full_name.substr(is_wrapped ? full_name.find('.') + 1 : 0);
   if (name == "shuffle") {
-    const Json& size = member(settings, "elementsize");
-    return {shuffle, {size.is_number_unsigned() ? size.get<std::uint32_t>() : 4}};
+    const auto if_absent =
+        static_cast<std::uint32_t>(is_wrapped ? bytes_of(array.variable.type) : 4);
+    return {shuffle, {shuffled_bytes(member(settings, "elementsize"), array, if_absent)}};
   }
   const auto found = kinds.find(name);
-  if (found == kinds.end() || member(settings, "location") == "start") unknown_codec(name);
+  if (found == kinds.end() || chooses(name, settings, "location", "end", "start"))
+    unknown_codec(name);
   return {found->second};
 }
 
-// A type as NumPy names it.
-struct NumberType {
-  DataType type;
-  bool swapped;
-
-  static NumberType of(const Json& name) {
-    const std::string text = name.is_string() ? name.get<std::string>() : "";
-    const bool has_order = text.find_first_of("<>|") == 0;
-    return {data_type(text.substr(has_order ? 1 : 0)), text.starts_with(is_big_endian ? '<' : '>')};
-  }
-};
+double finite_setting(const std::string& codec, const Json& settings, const char* name) {
+  const Json& value = member(settings, name);
+  if (!value.is_number() || (value == 0 && std::string_view(name) == "scale"))
+    unknown_setting(codec, name, value);
+  return value.get<double>();
+}
 
 // Adds a filter of numcodecs from numbers to numbers, or returns false. Rounding is not undone.
 bool add_number_filter(Storage& storage, std::string name, const Json& settings) {
@@ -215,8 +148,8 @@ bool add_number_filter(Storage& storage, std::string name, const Json& settings)
     steps = {delta_filter(type)};
     if (stored != type) steps.push_back(cast);
   } else if (name == "fixedscaleoffset" && is_real && stored != DataType::float32) {
-    steps = {scaling_filter(type, stored, settings.at("scale").get<double>(),
-                            settings.at("offset").get<double>())};
+    steps = {scaling_filter(type, stored, finite_setting(name, settings, "scale"),
+                            finite_setting(name, settings, "offset"))};
   } else if ((name == "quantize" || name == "astype") && (is_real || stored > DataType::float64)) {
     steps = {cast};
   } else {
@@ -229,14 +162,17 @@ bool add_number_filter(Storage& storage, std::string name, const Json& settings)
 }
 
 char separator(const Json& settings, const char* name, const char* otherwise) {
-  const auto text = member_or<std::string>(settings, name, otherwise);
+  const Json& stated = member(settings, name);
+  const std::string text = stated.is_null() ? otherwise : stated.get<std::string>();
   require(text == "." || text == "/", "the separator in chunk keys is neither '.' nor '/'");
   return text[0];
 }
 
-void read_zarr2_storage(Storage& storage, ZarrChunks& chunks, const VariableInfo& variable,
+void read_zarr2_storage(Storage& storage, ZarrChunks& chunks, const Array& described,
                         const Json& array) {
-  storage.chunk_shape = chunk_shape(array.at("chunks"), variable);
+  const VariableInfo& variable = described.variable;
+  const bool is_one_cell = described.is_padded_scalar && array.at("chunks") == Json::array({1});
+  storage.chunk_shape = chunk_shape(is_one_cell ? Json::array() : array.at("chunks"), variable);
   chunks.separator = separator(array, "dimension_separator", ".");
   require(array.at("order") == "C" || array.at("order") == "F", "the order is neither C nor F");
   if (array.at("order") == "F" && variable.shape.size() > 1) {
@@ -247,25 +183,27 @@ void read_zarr2_storage(Storage& storage, ZarrChunks& chunks, const VariableInfo
   for (const Json& filter : member(array, "filters")) {
     const auto name = filter.at("id").get<std::string>();
     if (!add_number_filter(storage, name, filter))
-      storage.codecs.push_back(byte_codec(name, filter));
+      storage.codecs.push_back(byte_codec(name, filter, described));
   }
   if (const Json& compressor = array.at("compressor"); !compressor.is_null()) {
-    storage.codecs.push_back(byte_codec(compressor.at("id").get<std::string>(), compressor));
+    storage.codecs.push_back(
+        byte_codec(compressor.at("id").get<std::string>(), compressor, described));
   }
 }
 
 bool stores_big_endian(const Json& bytes_codec) {
-  return member(configuration(bytes_codec), "endian") == "big";
+  return chooses("bytes", configuration(bytes_codec), "endian", "little", "big");
 }
 
-void read_zarr3_codecs(Storage& storage, const VariableInfo& variable, const Json& codecs) {
+void read_zarr3_codecs(Storage& storage, const Array& described, const Json& codecs) {
+  const VariableInfo& variable = described.variable;
   std::vector<std::uint32_t> order(variable.shape.size());  // of all transpositions together
   std::iota(order.begin(), order.end(), 0);
   bool has_bytes = false;
   for (const Json& codec : codecs) {
     const std::string name = name_of(codec);
     if (has_bytes) {
-      storage.codecs.push_back(byte_codec(name, configuration(codec)));
+      storage.codecs.push_back(byte_codec(name, configuration(codec), described));
     } else if (name == "transpose") {
       const std::vector<std::int64_t> axes = lengths(configuration(codec).at("order"));
       require(std::ranges::is_permutation(axes, order, std::equal_to()),
@@ -294,8 +232,9 @@ void read_zarr3_codecs(Storage& storage, const VariableInfo& variable, const Jso
 // Replaces the storage's chunk shape, which is that of a shard, with that of the chunks in it.
 ZarrChunks::Shards read_shards(Storage& storage, const VariableInfo& variable,
                                const Json& settings) {
-  ZarrChunks::Shards shards{.chunks = storage.chunk_shape,
-                            .index_at_end = member(settings, "index_location") != "start"};
+  ZarrChunks::Shards shards{
+      .chunks = storage.chunk_shape,
+      .index_at_end = !chooses("sharding_indexed", settings, "index_location", "end", "start")};
   storage.chunk_shape = chunk_shape(settings.at("chunk_shape"), variable);
   double count = 1;
   for (int axis = 0; axis < shards.chunks.size(); ++axis) {
@@ -315,8 +254,24 @@ ZarrChunks::Shards read_shards(Storage& storage, const VariableInfo& variable,
   return shards;
 }
 
-void read_zarr3_storage(Storage& storage, ZarrChunks& chunks, const VariableInfo& variable,
+// By version 3, a reader must refuse what it does not know, unless that says otherwise.
+void refuse_unknown_keys(const Json& array) {
+  static const std::set<std::string> known{
+      "zarr_format",         "node_type",  "shape",  "data_type",  "chunk_grid",
+      "chunk_key_encoding",  "fill_value", "codecs", "attributes", "dimension_names",
+      "storage_transformers"};
+  for (const auto& [key, value] : array.items()) {
+    if (known.contains(key) || value.is_null() || member(value, "must_understand") == false)
+      continue;
+    throw Unreadable(
+        fmt::format("uses the unknown extension '{:.40}' of Zarr; write it without that", key));
+  }
+}
+
+void read_zarr3_storage(Storage& storage, ZarrChunks& chunks, const Array& described,
                         const Json& array) {
+  const VariableInfo& variable = described.variable;
+  refuse_unknown_keys(array);
   const Json& grid = array.at("chunk_grid");
   const Json& keys = array.at("chunk_key_encoding");
   if (name_of(grid) != "regular" || (name_of(keys) != "default" && name_of(keys) != "v2") ||
@@ -332,26 +287,46 @@ void read_zarr3_storage(Storage& storage, ZarrChunks& chunks, const VariableInfo
     chunks.shards = read_shards(storage, variable, configuration(codecs->at(0)));
     codecs = &configuration(codecs->at(0)).at("codecs");
   }
-  read_zarr3_codecs(storage, variable, *codecs);
+  read_zarr3_codecs(storage, described, *codecs);
 }
 
-void add_array(FileIndex& index, VariableInfo variable, const std::string& directory,
-               const char* document, bool swapped, const Json& array, auto read_storage) {
-  Storage storage = storage_for(variable, swapped, DefaultFill::is_number);
+// The first of its codecs, and so the last to be undone.
+void count_days_for_months(Storage& storage, std::uint32_t months_in_a_step) {
+  const Codec filter = months_filter(months_in_a_step, storage.encoding.swapped);
+  storage.codecs.insert(storage.codecs.begin(), filter);
+  const std::string fill = storage.fill;
+  undo_number_filter(filter, std::as_bytes(std::span(fill)),
+                     std::as_writable_bytes(std::span(storage.fill)));
+}
+
+void add_array(FileIndex& index, Array described, const std::string& directory,
+               const char* document, const Json& array, auto read_storage) {
+  VariableInfo& variable = described.variable;
+  const Json& fill = member(array, "fill_value");
+  // As in a NetCDF file, bytes have no default fill if they were written without filling.
+  const bool has_default =
+      described.is_from_netcdf && (bytes_of(variable.type) > 1 || !fill.is_null());
+  Storage storage = storage_for(variable, described.swapped,
+                                has_default ? DefaultFill::is_missing : DefaultFill::is_number);
   storage.directory = directory;
   storage.document = document;
   try {
     if (storage.unreadable.empty()) {
       ZarrChunks chunks{.is_scalar = variable.shape.empty(),
                         .surplus_axes = surplus_axes(variable)};
-      read_storage(storage, chunks, variable, array);
+      read_storage(storage, chunks, described, array);
       storage.chunks = std::move(chunks);
-      storage.fill = stored_fill(member(array, "fill_value"), storage.encoding);
+      storage.fill = stored_fill(fill, storage.encoding);
+      if (described.months_in_a_step > 0)
+        count_days_for_months(storage, described.months_in_a_step);
       check_chunk_shape(storage);
     }
   } catch (const Unreadable& reason) {
     storage.unreadable = reason.what();
   }
+  // Whoever compares the array with what xarray has made of it needs to see this.
+  if (described.unheeded_fill)
+    variable.attributes.try_emplace("_FillValue", *described.unheeded_fill);
   index.variables.push_back(std::move(variable));
   index.storage.push_back(std::move(storage));
 }
@@ -381,37 +356,20 @@ Json parse_zarr_json(std::string_view text) {
   return Json::parse(strict);
 }
 
-Attributes zarr_attributes(const Json& attributes) {
-  Attributes all;
-  if (!attributes.is_object()) return all;
-  for (const auto& [name, value] : attributes.items()) all[name] = to_attribute(value);
-  return all;
+bool names_netcdf(const Attributes& of_store) {
+  return of_store.contains("_NCProperties") || of_store.contains("_nczarr_superblock");
 }
 
 void add_zarr2_array(FileIndex& index, const std::string& name, const std::string& directory,
-                     const Json& array, const Json& attributes) {
-  VariableInfo variable =
-      describe(name, array, member(attributes, "_ARRAY_DIMENSIONS"), attributes);
-  const Json& dtype = array.at("dtype");
-  const std::string type = dtype.is_string() ? dtype.get<std::string>() : "";
-  if (!type.empty()) variable.type = data_type(type.substr(1));
-  // xarray takes the fill value of version 2 for the mark of a missing value.
-  if (const Json& fill = member(array, "fill_value"); real_number(fill) && !fill.is_boolean()) {
-    variable.attributes["_FillValue"] = to_attribute(fill);
-  }
-  add_array(index, std::move(variable), directory, ".zarray",
-            type.starts_with('>') != is_big_endian, array, read_zarr2_storage);
+                     const Json& array, const Json& attributes, bool is_in_netcdf_store) {
+  add_array(index, describe_version2(name, array, attributes, is_in_netcdf_store), directory,
+            ".zarray", array, read_zarr2_storage);
 }
 
 void add_zarr3_array(FileIndex& index, const std::string& name, const std::string& directory,
                      const Json& array) {
-  VariableInfo variable =
-      describe(name, array, member(array, "dimension_names"), member(array, "attributes"));
-  variable.type = data_type(name_of(array.at("data_type")));
-  if (const std::optional<double> fill = from_base64(variable.text("_FillValue"))) {
-    variable.attributes["_FillValue"] = {.type = DataType::float64, .numbers = {*fill}};
-  }
-  add_array(index, std::move(variable), directory, "zarr.json", false, array, read_zarr3_storage);
+  add_array(index, describe_version3(name, array), directory, "zarr.json", array,
+            read_zarr3_storage);
 }
 
 }  // namespace bw::io

@@ -3,22 +3,19 @@
 // Zarr's JSON documents, of versions 2 and 3, with the conventions that xarray adds to them.
 // These functions throw Malformed or a nlohmann::json::exception if a document is not valid.
 
-#include <nlohmann/json.hpp>
-
-#include "io/file_index.hpp"
+#include "io/formats/zarr_arrays.hpp"
 
 namespace bw::io {
-
-using Json = nlohmann::json;
 
 // Also accepts NaN and Infinity, which Python writes, and gives them as strings.
 Json parse_zarr_json(std::string_view text);
 
-Attributes zarr_attributes(const Json& attributes);
+// Whether the attributes of a store say that the NetCDF library has written it.
+bool names_netcdf(const Attributes& of_store);
 
 // These add an array to the index. `directory` is where its chunks are.
 void add_zarr2_array(FileIndex& index, const std::string& name, const std::string& directory,
-                     const Json& array, const Json& attributes);
+                     const Json& array, const Json& attributes, bool is_in_netcdf_store);
 void add_zarr3_array(FileIndex& index, const std::string& name, const std::string& directory,
                      const Json& array);
 

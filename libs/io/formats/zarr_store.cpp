@@ -63,12 +63,13 @@ class StoreReader {
   }
 
   // Of the one array that is the root, by its own documents. It is empty if they are absent.
-  FileIndex inspect_array(const std::string& document) try {
+  FileIndex inspect_array(const std::string& document, const FileIndex& store) try {
     const std::optional<Json> array = read(document);
     if (array && document == "zarr.json") {
       add_zarr3_array(index_, own_name(), root_, *array);
     } else if (array) {
-      add_zarr2_array(index_, own_name(), root_, *array, read(".zattrs").value_or(Json()));
+      add_zarr2_array(index_, own_name(), root_, *array, read(".zattrs").value_or(Json()),
+                      names_netcdf(store.attributes));
     }
     for (Storage& storage : index_.storage) storage.metadata = documents_in(root_);
     return std::move(index_);
@@ -110,7 +111,7 @@ class StoreReader {
       return;
     }
     try {
-      const FileIndex own = StoreReader(storage.directory).inspect_array(storage.document);
+      const FileIndex own = StoreReader(storage.directory).inspect_array(storage.document, index_);
       if (own.storage.empty()) return;  // which shows if the array is listed
       storage.metadata = own.storage[0].metadata;
       if (storage.unreadable.empty() && is_stale(index_, variable, own))
@@ -228,14 +229,14 @@ class StoreReader {
       const std::string name = key.substr(0, key.size() - suffix.size());
       if (!is_child(name)) continue;
       add_zarr2_array(index_, name, path_of(name), array,
-                      documents.value(name + "/.zattrs", Json()));
+                      documents.value(name + "/.zattrs", Json()), names_netcdf(index_.attributes));
     }
   }
 
   bool inspect_version2() {
     const Json attributes = read(".zattrs").value_or(Json());
     if (const std::optional<Json> array = read(".zarray")) {
-      add_zarr2_array(index_, own_name(), root_, *array, attributes);
+      add_zarr2_array(index_, own_name(), root_, *array, attributes, /*is_in_netcdf_store=*/false);
       return true;
     }
     if (!read(".zgroup")) return false;
@@ -243,7 +244,8 @@ class StoreReader {
     for (const std::string& name : children({".zattrs", ".zarray"})) {
       const Json its_attributes = read(name + "/.zattrs").value_or(Json());
       if (const std::optional<Json> array = read(name + "/.zarray")) {
-        add_zarr2_array(index_, name, path_of(name), *array, its_attributes);
+        add_zarr2_array(index_, name, path_of(name), *array, its_attributes,
+                        names_netcdf(index_.attributes));
       }
     }
     return true;
@@ -264,7 +266,7 @@ std::optional<FileIndex> inspect_zarr(const std::string& path) {
 
 void check_consolidated(const FileIndex& store, std::size_t variable) {
   const Storage& storage = store.storage[variable];
-  const FileIndex own = StoreReader(storage.directory).inspect_array(storage.document);
+  const FileIndex own = StoreReader(storage.directory).inspect_array(storage.document, store);
   if (own.storage.empty() || !is_stale(store, variable, own)) return;
   check_metadata_unchanged(storage.metadata);  // which would be the better explanation
   refuse(store.path, fmt::format("'{}' {}", store.variables[variable].name, stale_reason));

@@ -22,7 +22,7 @@ from .._plans import _fields
 from .._reading import _threads
 from .._reading._description import header_of
 from .._reading._lazy import Corner, Picked, View
-from .._reading._packing import PACKING, NotAsStored, StoredForm, is_packed_alike
+from .._reading._packing import PACKING, NotAsStored, StoredForm, is_packed_alike, refuse_if_left_shuffled
 from .._reading._retries import repeated
 from .._reading._script_input import ScriptInput
 
@@ -100,6 +100,7 @@ class InMemory(Cells):
     def __init__(self, name: str, variable: Any, script: ScriptInput, is_field: bool) -> None:
         super().__init__(name, variable)
         self._is_field = is_field
+        refuse_if_left_shuffled(name, variable)
         with _reading_here(variable, script) as read:
             values = np.asarray(read(...))
         try:
@@ -143,6 +144,8 @@ class Lazy(Cells):
         view = self._reader._view_of(self.source)
         in_files = self._supplier_from_files(view.view if isinstance(view, Picked) else view)
         self._in_files = in_files if isinstance(view, View) else None
+        if in_files is None:
+            refuse_if_left_shuffled(name, variable)
         if self.form.packs and in_files is None:  # only its values can tell whether they still fit the packing
             with _reading_here(variable, script) as read:
                 try:
@@ -159,7 +162,13 @@ class Lazy(Cells):
         stored = {key: value if kind in ("text", "other") else np.array(value).astype(kind)
                   for key, (kind, value) in view.stored.attributes().items() if key in PACKING}
         with contextlib.suppress(BadInput, TypeError):  # the files differ, or an attribute is no number
-            if is_packed_alike(self.variable.encoding | self.variable.attrs, stored):
+            own = self.variable.encoding | self.variable.attrs
+            # Of a Zarr array's two fill values, xarray keeps the one that the engine lists last as a missing value.
+            kept = [*np.ravel(own.get("missing_value", [])), *np.ravel(own.get("_FillValue", []))]
+            if "_FillValue" in own and np.array_equal(kept, np.ravel(stored.get("missing_value", []))):
+                self.form.heed(stored.get("_FillValue", []))
+                stored |= {key: own.get(key, []) for key in ("_FillValue", "missing_value")}
+            if is_packed_alike(own, stored):
                 return _engine.Supplier.stored_in(view.stored)
         return None
 

@@ -21,7 +21,7 @@ from .._fingerprint._digest import as_input, digest_of
 from .._reading import _urls
 from .._reading._description import Role, header_of
 from .._errors import BadInput
-from .._reading._packing import DESCRIBING, PACKING
+from .._reading._packing import DESCRIBING, OF_TIMES, PACKING
 from .._reading._replaced import open_afresh
 from .._reading._script_input import ScriptInput
 from .._writing._outputs import _attributes, _type_of
@@ -48,7 +48,9 @@ def _is_coordinate(name: Any, variable: Any) -> bool:
 
 
 def _holds_dates(variable: Any) -> bool:
-    return variable.dtype.kind == "M" or " since " in str((variable.encoding | variable.attrs).get("units"))
+    is_cftime = variable.dtype.kind == "O" and variable.ndim < 2 and variable.size and hasattr(
+        variable.values.flat[0], "calendar")
+    return variable.dtype.kind == "M" or is_cftime or " since " in str((variable.encoding | variable.attrs).get("units"))
 
 
 def is_longitude(name: Any, variable: Any) -> bool:
@@ -278,12 +280,14 @@ def _as_axis(variable: Any) -> Any:
 
     encoding = {key: variable.encoding[key] for key in ("units", "calendar") if key in variable.encoding}
     attrs = {key: value for key, value in variable.attrs.items()
-             if key in (*DESCRIBING, *PACKING, "calendar")}
+             if key in (*DESCRIBING, *PACKING, *OF_TIMES)}
     stored = xarray.conventions.encode_cf_variable(xarray.Variable(
         variable.dims, variable.values, attrs,
         encoding | {"dtype": "f8"} if encoding and variable.dtype.kind in "MmO" else {}))
     if stored.dtype.kind not in "fiu":
         return xarray.Variable(variable.dims, np.zeros(variable.shape, "i1"), attrs, {"is_text": True})
+    if "units" in encoding and "calendar" not in encoding and attrs.keys() & set(OF_TIMES):
+        stored.attrs.pop("calendar", None)  # which xarray has only presumed
     return xarray.Variable(variable.dims, stored.values, stored.attrs)
 
 

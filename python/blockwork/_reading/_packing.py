@@ -12,6 +12,7 @@ from .._errors import BadInput
 # The attributes that say what the stored numbers mean. xarray moves them to `encoding` as it decodes.
 PACKING = "_FillValue", "missing_value", "scale_factor", "add_offset", "_Unsigned"
 DESCRIBING = "units", "Unit", "standard_name", "long_name", "axis", "positive", "coordinates", "grid_mapping"
+OF_TIMES = "calendar", "calendar_type", "month_lengths", "time_origin"
 IN_STORED_UNITS = "valid_range", "valid_min", "valid_max"
 
 _DEFAULT_FILL = 9.969209968386869e36  # NetCDF's, for real numbers
@@ -33,6 +34,22 @@ def _undone(variable: Any) -> dict[str, Any]:
     return {key: encoding[key] for key in PACKING if encoding.get(key) is not None}
 
 
+def _meant_type(dtype: np.dtype, attrs: Mapping[str, Any]) -> np.dtype:
+    kind = {"true": "u", "1": "u", "false": "i", "0": "i"}.get(str(attrs.get("_Unsigned")).lower())
+    return np.dtype(f"{kind}{dtype.itemsize}") if kind and dtype.kind in "iu" else dtype
+
+
+def _marks_that_count(attrs: Mapping[str, Any], dtype: np.dtype) -> list[np.ndarray]:
+    """Those of `_FillValue` and of `missing_value`. If the type can hold any of them, the others are left out."""
+    marks = [np.ravel(attrs.get(key, [])) for key in ("_FillValue", "missing_value")]
+    if dtype.kind == "f" or any(one.dtype.kind not in "fiu" for one in marks):
+        return marks
+    limits = np.iinfo(dtype), np.iinfo(_meant_type(dtype, attrs))
+    least, greatest = float(min(one.min for one in limits)), float(max(one.max for one in limits))
+    fitting = [one[(one == np.trunc(one)) & (least <= one) & (one <= greatest)] for one in marks]
+    return fitting if any(one.size for one in fitting) else marks
+
+
 def has_unmasked_land(variable: Any) -> bool:
     """Whether xarray unpacks its missing integers as if they were values.
 
@@ -42,7 +59,7 @@ def has_unmasked_land(variable: Any) -> bool:
     undone = _undone(variable)
     if not undone or (dtype := np.dtype(variable.encoding.get("dtype", float))).kind not in "iu":
         return False
-    fills = [fill for key in ("_FillValue", "missing_value") for fill in np.ravel(undone.get(key, []))
+    fills = [fill for marks in _marks_that_count(undone, dtype) for fill in marks
              if isinstance(fill, np.number) and (abs(float(fill)) > 2.0 ** 64 or fill in _cast(fill, dtype))]
     return any(not np.isnan(_as_xarray_decodes(_cast(fill, dtype), undone)).all() for fill in fills)
 
@@ -56,6 +73,14 @@ def is_packed_alike(one: Mapping[str, Any], other: Mapping[str, Any]) -> bool:
 def holds_fill(name: str) -> BadInput:
     return BadInput(f"xarray does not mask the land of {name}, which holds a fill value. Pass the paths instead, or "
                     "mask it with .where() first")
+
+
+def refuse_if_left_shuffled(name: str, variable: Any) -> None:
+    """The NetCDF library writes an `elementsize` of 0, for which Zarr leaves the bytes as they are."""
+    for codec in (*(variable.encoding.get("filters") or ()), *(variable.encoding.get("compressors") or ())):
+        if str(getattr(codec, "elementsize", None)) == "0":
+            raise BadInput(f"xarray does not undo the NetCDF library's shuffle of {name} in Zarr, and so reads noise. "
+                           "Pass the paths instead")
 
 
 class NotAsStored(Exception):
@@ -87,16 +112,21 @@ class StoredForm:
             undone, self.packs = {}, False
         self._undone = undone
         self._attrs = {key: value for key, value in (variable.encoding | variable.attrs).items()
-                       if key in (*DESCRIBING, "calendar") and value is not None}
+                       if key in (*DESCRIBING, *OF_TIMES) and value is not None}
         if "grid_mapping" in self._attrs:  # a script may have put an object there
             self._attrs["grid_mapping"] = str(self._attrs["grid_mapping"])
         self._attrs |= undone | {key: variable.attrs[key] for key in PACKING if key in variable.attrs}
         dtype = stored_type if self.packs else variable.dtype
         self.signed_type = np.dtype({"bool": "i1", "float16": "f4"}.get(dtype.name, dtype.name))
-        is_unsigned = str(self._attrs.pop("_Unsigned", "")).lower() == "true" and self.signed_type.kind == "i"
-        self.dtype = np.dtype(f"u{self.signed_type.itemsize}") if is_unsigned else self.signed_type
-        self._fill, self._missing = (_cast(self._attrs.pop(key, []), self.signed_type).view(self.dtype)
-                                     for key in ("_FillValue", "missing_value"))
+        self.dtype = _meant_type(self.signed_type, self._attrs)
+        self._fill, self._missing = (_cast(marks, self.signed_type).view(self.dtype)
+                                     for marks in _marks_that_count(self._attrs, self.signed_type))
+        for key in "_FillValue", "missing_value", "_Unsigned":
+            self._attrs.pop(key, None)
+
+    def heed(self, marks: Any) -> None:
+        """Adds marks of missing values that its file states, and that xarray has dropped."""
+        self._missing = np.union1d(self._missing, _cast(marks, self.signed_type).view(self.dtype))
 
     def _refuse_if_land_is_lost(self) -> None:
         if has_unmasked_land(self._variable):
