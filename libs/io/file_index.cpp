@@ -41,6 +41,9 @@ double bytes_in(std::span<const std::int64_t> shape, std::int64_t cell_bytes) {
   return bytes;
 }
 
+constexpr const char* pack_again =
+    "pack the original again, with a number as its _FillValue (ncatted -a _FillValue,,o,f,-32767)";
+
 std::string why_meaningless(const VariableInfo& variable) {
   for (const char* name : {"_FillValue", "missing_value", "scale_factor", "add_offset"}) {
     const auto found = variable.attributes.find(name);
@@ -52,15 +55,19 @@ std::string why_meaningless(const VariableInfo& variable) {
     const std::vector<double> numbers = as_numbers(variable.attributes.at(name)).numbers;
     for (const double number : numbers) {
       if (!std::isfinite(number)) {
-        return fmt::format(
-            "has the {} {}, so its values are lost; pack the original again, with a "
-            "number and not NaN as its _FillValue (ncatted -a _FillValue,,o,f,-32767)",
-            name, number);
+        return fmt::format("has the {} {}, so its values are lost; {}", name, number, pack_again);
       }
       if (number != numbers[0])
         return fmt::format("has several values of {}, where CF allows one; store it unpacked",
                            name);
     }
+  }
+  if (has_lost_its_fill(variable)) {
+    return fmt::format(
+        "is packed into integers, which cannot hold its _FillValue of NaN, so its land is lost; "
+        "{}, or "
+        "if it has no land, delete that attribute",
+        pack_again);
   }
   if (variable.type > DataType::float64 && variable.attributes.contains("_Unsigned") &&
       !said_to_be_unsigned(variable).has_value()) {

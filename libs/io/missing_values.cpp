@@ -50,14 +50,17 @@ Attribute marks_in(const VariableInfo& variable, const char* name) {
   return found == variable.attributes.end() ? Attribute() : as_numbers(found->second);
 }
 
+bool has_mark_that_fits(const VariableInfo& variable) {
+  return std::ranges::any_of(std::array{"_FillValue", "missing_value"}, [&](const char* name) {
+    return std::ranges::any_of(marks_in(variable, name).numbers,
+                               [&](double number) { return fits(number, variable); });
+  });
+}
+
 // An attribute's values, cast to the variable's type T by the rule of docs/spec/fields.md.
 template <class T>
 std::vector<T> values_as(const VariableInfo& variable, const char* name) {
-  const auto has_one_that_fits = [&](const char* other) {
-    return std::ranges::any_of(marks_in(variable, other).numbers,
-                               [&](double number) { return fits(number, variable); });
-  };
-  const bool must_fit = has_one_that_fits("_FillValue") || has_one_that_fits("missing_value");
+  const bool must_fit = has_mark_that_fits(variable);
   const Attribute marks = marks_in(variable, name);
   std::vector<T> values;
   for (std::size_t i = 0; i < marks.numbers.size(); ++i) {
@@ -185,6 +188,11 @@ std::optional<bool> said_to_be_unsigned(const VariableInfo& variable) {
   const double number = variable.number_or("_Unsigned", NAN);  // as for a boolean of JSON
   if (word == "true" || number == 1) return true;
   return word == "false" || number == 0 ? std::optional(false) : std::nullopt;
+}
+
+bool has_lost_its_fill(const VariableInfo& variable) {
+  return variable.attributes.contains("scale_factor") &&
+         std::isnan(variable.number_or("_FillValue", 0)) && !has_mark_that_fits(variable);
 }
 
 void set_missing_values(Storage& storage, const VariableInfo& variable) {

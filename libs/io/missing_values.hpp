@@ -14,6 +14,9 @@ std::optional<bool> said_to_be_unsigned(const VariableInfo& variable);
 // Its type; or the signed one of that size, if `_Unsigned` says that an unsigned type holds such.
 DataType meant_type(const VariableInfo& variable);
 
+// Whether it is packed, and its only mark is a `_FillValue` of NaN, which integers cannot hold.
+bool has_lost_its_fill(const VariableInfo& variable);
+
 // Sets the fill, the missing values and the valid range. The rest of `storage` must be set.
 void set_missing_values(Storage& storage, const VariableInfo& variable);
 

@@ -12,23 +12,25 @@
 namespace bw {
 namespace {
 
-// The keys have only the letters and digits of a name.
+// The spellings have only the letters, the digits and the decimal point of a name.
 std::optional<std::string> calendar_of_cf(const std::string& name) {
   static const std::map<std::string, std::vector<std::string>> spellings{
       {"standard", {"standard"}},
       {"gregorian", {"gregorian"}},
       {"proleptic_gregorian",
-       {"prolepticgregorian", "gregorianproleptic", "iso8601", "3652425daysineveryyear"}},
-      {"julian", {"julian", "36525daysineveryyear"}},
+       {"prolepticgregorian", "gregorianproleptic", "iso8601", "365.2425daysineveryyear"}},
+      {"julian", {"julian", "365.25daysineveryyear"}},
       {"360_day",
        {"360day", "360days", "360", "360d", "d360", "thirtydaymonths", "uniform30day",
-        "360daysineveryyear", "3600daysineveryyear"}},
+        "360daysineveryyear", "360.0daysineveryyear"}},
       {"noleap",
        {"noleap", "365day", "365days", "365", "365d", "gregoriannoleap",
-        "allyearshaveexactly365days", "365daysineveryyear", "3650daysineveryyear"}},
+        "allyearshaveexactly365days", "365daysineveryyear", "365.0daysineveryyear"}},
       {"all_leap", {"allleap", "366day", "366days", "366", "366d"}}};
   std::string key = io::lowered(name);
-  std::erase_if(key, [](unsigned char letter) { return std::isalnum(letter) == 0; });
+  std::erase_if(key,
+                [](unsigned char letter) { return std::isalnum(letter) == 0 && letter != '.'; });
+  if (key.ends_with('.')) key.pop_back();
   for (const auto& [usual, others] : spellings) {
     if (std::ranges::count(others, key) > 0) return usual;
   }

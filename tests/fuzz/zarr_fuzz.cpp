@@ -43,6 +43,14 @@ std::vector<Bytes> seeds() {
        R"("v/.zarray":{"shape":[3,4],"chunks":[2,4],"dtype":">i4","order":"F","fill_value":-1,)"
        R"("dimension_separator":".","compressor":null,"filters":[{"id":"shuffle","elementsize":4}]}}})",
        cells},
+      {R"({"metadata":{"v/.zattrs":{"_FillValue":4,"missing_value":"1, 2.5","_Unsigned":"false",)"
+       R"("_nczarr_array":{"dimension_references":["/y","/x"]},"_nczarr_attr":{"types":{"_FillValue":"<f4"}}},)"
+       R"("v/.zarray":{"shape":[3,4],"chunks":[2,4],"dtype":"<u4","order":"C","fill_value":3,)"
+       R"("compressor":null,"filters":[{"id":"shuffle","elementsize":"0"}]}}})",
+       cells},
+      {R"({"metadata":{"v/.zarray":{"shape":[3,4],"chunks":[2,2],"dtype":">M8[3M]","order":"C",)"
+       R"("fill_value":"NaT","compressor":null,"filters":null}}})",
+       cells},
       {version3(R"({"name":"transpose","configuration":{"order":[1,0]}},)"
                 R"({"name":"bytes","configuration":{"endian":"big"}})"),
        cells},

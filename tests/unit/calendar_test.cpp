@@ -32,6 +32,43 @@ TEST(Calendar, KnowsEveryCalendarOfCF) {
             "1992-10-08T21:15:42");
 }
 
+std::optional<std::string> respelled_date(double value, std::string units,
+                                          std::string calendar = "") {
+  respell_times(units, calendar);
+  return format_date(value, units, calendar);
+}
+
+TEST(Calendar, KnowsTheEpochsOfModels) {
+  for (const char* units :
+       {"days since 1980", "days since 1980-01", "days since 19800101",
+        "days since 19800101T000000Z", "days since 1980/01/01 00:00", "days since 1980.1.1",
+        "DAYS since 01-JAN-1980 00:00:00", "days since 1 Jan 1980",
+        "days since 1980-01-01_00:00:00", "days after 1980-01-01",
+        "days since 1980-01-01 01:00:00 UTC+1", "days since 1980-01-01 00:00:00 (UTC)",
+        "Julian days since 1980-01-01"}) {
+    EXPECT_EQ(respelled_date(59, units), "1980-02-29T00:00:00") << units;
+  }
+  EXPECT_EQ(respelled_date(2, "weeks since 1980-01-01"), "1980-01-15T00:00:00");
+  EXPECT_EQ(respelled_date(2, "years since 1980-01-01", "noleap"), "1982-01-01T00:00:00");
+  for (const char* units :
+       {"days since 01-01-1980", "days since 01/02/80", "days since 198001", "years since 1980"})
+    EXPECT_FALSE(respelled_date(1, units)) << units;
+}
+
+TEST(Calendar, KnowsTheCalendarsOfModels) {
+  for (const char* calendar : {"THIRTY_DAY_MONTHS", "360.0 days in every year", "360d", "360"})
+    EXPECT_EQ(respelled_date(59, "days since 1900-01-01", calendar), "1900-02-30T00:00:00")
+        << calendar;
+  for (const char* calendar : {"All years have exactly  365 days.", "gregorian_noleap", "NOLEAP "})
+    EXPECT_EQ(respelled_date(59, "days since 2000-01-01", calendar), "2000-03-01T00:00:00")
+        << calendar;
+  EXPECT_EQ(respelled_date(59, "days since 1900-01-01", "365.25 days in every year"),
+            "1900-02-29T00:00:00");
+  EXPECT_EQ(respelled_date(59, "days since 1500-01-01", "gregorian_proleptic"),
+            "1500-03-01T00:00:00");
+  EXPECT_FALSE(respelled_date(59, "days since 1900-01-01", "36.5"));
+}
+
 TEST(Calendar, GivesNoDateWhereThereIsNone) {
   EXPECT_FALSE(format_date(1, "seconds", ""));
   EXPECT_FALSE(format_date(1, "seconds since initialization", ""));
