@@ -96,8 +96,9 @@ void add_input_options(CLI::App& app, bw::ModelOptions& input) {
   app.add_option("--mask", input.mask, "a variable that is missing or 0 on land");
   // ModelOptions and JoinOptions say why these are off, and when to give them.
   app.add_flag("--zero-is-land", input.zero_is_land, "a cell where u and v are zero is land");
-  app.add_flag("--land-is-marked", input.land_is_marked,
-               "all land is missing or masked, so patches of one value are water");
+  app.add_flag(
+      "--land-is-marked", input.land_is_marked,
+      "all land is missing or masked, so patches of one value are water, as are values past 500");
   app.add_flag("--measure-by-index", input.measure_by_index,
                "a measured value counts for the cell that has its indices, wherever it lies");
   app.add_flag("--ignore-dates", input.ignore_dates,

@@ -15,15 +15,9 @@ auto parts_of(auto blocks, const auto& part_of) {
 
 }  // namespace
 
-void add_extremes(Extremes& extremes, const Extremes& more) {
-  for (const int field : {0, 1}) {
-    for (const int side : {0, 1}) extremes[field][side].add(more[field][side]);
-  }
-}
-
 void add_counts(Counts& counts, const Counts& more) {
   for (std::size_t i = 0; i < counts.eddies.size(); ++i) counts.eddies[i] += more.eddies.at(i);
-  add_extremes(counts.extremes, more.extremes);
+  counts.survey.add(more.survey);
 }
 
 Seam take_seam(std::span<BlockEddies> by_cutoff, const bw::Block& block) {
@@ -55,7 +49,7 @@ Findings WindowJoiner::join(std::span<Kept> blocks, std::span<const Seam> seam,
 }
 
 Totals WindowJoiner::take_totals(Findings& window) {
-  Totals totals{{}, window.counts.extremes};
+  Totals totals{{}, window.counts.survey};
   for (std::size_t i = 0; Findings::OfCutoff & found : window.by_cutoff) {
     totals.by_cutoff.push_back({bw::open_tracks_of(found.labelling),
                                 bw::Linker::take_open_links(found.linking),
@@ -72,7 +66,7 @@ Totals WindowJoiner::add_totals(Totals earlier, Totals later) const {
     if (linker) sum.links = linker->combine(std::move(sum.links), std::move(more.links));
     sum.eddies += more.eddies;
   }
-  add_extremes(earlier.extremes, later.extremes);
+  earlier.survey.add(later.survey);
   return earlier;
 }
 

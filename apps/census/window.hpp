@@ -19,13 +19,13 @@ struct Totals {
     std::int64_t eddies = 0;  // counted apart from the catalog's rows, to show that none is missing
   };
   std::vector<OfCutoff> by_cutoff;
-  Extremes extremes;
+  Survey survey;
 };
 
 // What the blocks of one window add up among themselves.
 struct Counts {
   std::vector<std::int64_t> eddies;  // by cutoff
-  Extremes extremes;
+  Survey survey;
 };
 void add_counts(Counts& counts, const Counts& more);
 
@@ -72,7 +72,5 @@ struct WindowJoiner {
   Totals add_totals(Totals earlier, Totals later) const;  // it is associative
   void make_rows(Findings& window, Totals before) const;  // `before` is of all earlier windows
 };
-
-void add_extremes(Extremes& extremes, const Extremes& more);
 
 }  // namespace census

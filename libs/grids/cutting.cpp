@@ -50,6 +50,7 @@ void cut_snapshots(IndexRange range, ModelGrid& model) {
   }
   cut_variables(model, time_axis, range, axes.snapshots);
   axes.snapshots = range.count;
+  axes.time.cut_off += range.first;
   cut_list(axes.time.values, range);
   cut_list(axes.dates, range);
   cut_list(axes.time_errors, range);
@@ -188,6 +189,7 @@ bool cut_space(const Selection& selection, const GridPoints& points, ModelGrid& 
   const IndexRange levels = selected_range(selection, depth_axis, model.axes);
   cut_variables(model, depth_axis, levels, before[depth_axis]);
   cut_list(model.axes.depth.values, levels);
+  model.axes.depth.cut_off = levels.first;
   if (!selection.ranges[y_axis] && !selection.ranges[x_axis]) return false;
   if (const std::optional<CurvilinearGrid> grid = model.axes.curvilinear; grid && points.maps) {
     cut_maps(selection, points, *points.maps, *grid, model);

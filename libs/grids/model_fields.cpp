@@ -115,6 +115,7 @@ void set_fields(const Dataset& dataset, std::span<const FileVariable> us,
     if (depth->name() != us[0].dimension(-3)) how.coordinates.push_back(depth->name());
   }
   for (const auto fields : {us, vs}) std::ranges::for_each(fields, &FileVariable::check_lengths);
+  model.land_is_marked = options.land_is_marked;
   Series u = join_files(us, how);
   add_field(us, u, model.components == Orientation::falling_columns, options, model);
   if (!options.ssh) {

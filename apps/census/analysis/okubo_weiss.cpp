@@ -11,6 +11,18 @@
 namespace census {
 namespace {
 
+// Land is undefined in both.
+BW_KERNEL Sea sea_in(const float* u, const float* v, std::int64_t count) {
+  int has_water = 0;
+  int has_flow = 0;
+  for (std::int64_t i = 0; i < count; ++i) {
+    const float speed = std::abs(u[i]) + std::abs(v[i]);
+    has_water |= speed >= 0 ? 1 : 0;
+    has_flow |= speed > 0 ? 1 : 0;
+  }
+  return has_flow != 0 ? Sea::moving : has_water != 0 ? Sea::still : Sea::none;
+}
+
 class Sweep {
  public:
   Sweep(const Field& field, const Geometry& geometry, const Criteria& criteria)
@@ -29,6 +41,7 @@ class Sweep {
 
   Slice slice(std::int64_t level) {
     Moments moments;
+    Sea sea = Sea::none;
     float limit = ceiling(moments);
     const auto take_moments = [&] {
       if (criteria_.threshold) pending_.defined = 0;
@@ -37,6 +50,7 @@ class Sweep {
     };
     smoother_.sweep(level, [&](std::int64_t row, const Rows& u, const Rows& v) {
       if (row > last_row_) return;
+      if (sea != Sea::moving) sea = std::max(sea, sea_in(u.center, v.center, columns_));
       CandidateCursor& out = bands_.start_row(row);
       metrics_ ? okubo_weiss_row(u, v, row == last_row_ ? last_metrics_ : metrics_->at(row, 0),
                                  columns_, limit, pending_, out)
@@ -44,7 +58,7 @@ class Sweep {
       if (pending_.count >= cells_between_ceilings) take_moments();
     });
     take_moments();
-    return {bands_.finish(), moments};
+    return {bands_.finish(), moments, sea};
   }
 
  private:

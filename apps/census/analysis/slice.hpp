@@ -16,6 +16,9 @@ struct CandidateGroup {
   std::uint32_t bits;   // one for each cell, set for candidates
 };
 
+// The most that some cells have of it. Still water has velocities of exactly 0.
+enum class Sea : std::uint8_t { none, still, moving };
+
 // A slice is one level of one snapshot, and this is all that a block keeps of it while it waits for
 // the threshold. A core is a cell whose Okubo-Weiss parameter W is below that threshold. A
 // candidate is a cell that may still turn out to be one, as about a sixth of all cells are.
@@ -36,6 +39,7 @@ struct Slice {
 
   std::vector<Band> bands;
   Moments moments;
+  Sea sea = Sea::none;
 };
 
 template <class T>

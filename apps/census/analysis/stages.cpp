@@ -58,7 +58,7 @@ Stages Stages::choose(const bw::Coords& cells, const bw::Coords& blocks, std::in
   return {.ghost_width = width, .early_swaps = smooth / width, .single = smooth < width};
 }
 
-Batch::Batch(Source& source, const bw::Box& box, bool zero_is_land, Extremes& extremes)
+Batch::Batch(Source& source, const bw::Box& box, bool zero_is_land, Survey& survey)
     : levels_(box.shape()[depth_axis]), box_(box) {
   box_.lower[time_axis] = box_.lower[depth_axis] = 0;
   box_.upper[time_axis] = 1;
@@ -74,7 +74,11 @@ Batch::Batch(Source& source, const bw::Box& box, bool zero_is_land, Extremes& ex
       unpack_rect(*reader, k, rect, zero_is_land, {&values_[0][filled], &values_[1][filled]});
       filled += rect.cells();
     }
-    reader->look_for_lost_land(extremes);
+    for (const std::int64_t unwritten : reader->look_for_lost_land(survey)) {
+      for (std::vector<float>& values : values_)
+        std::fill_n(&values[filled - (levels_ - unwritten) * rect.cells()], rect.cells(),
+                    undefined);
+    }
   }
   source.release(box);
 }

@@ -26,8 +26,8 @@ struct Stages {
 class Batch {
  public:
   Batch() = default;
-  // `box` may be empty. Adds to `extremes`, as Reader::look_for_lost_land does.
-  Batch(Source& source, const bw::Box& box, bool zero_is_land, Extremes& extremes);
+  // `box` may be empty. Adds to `survey`, as Reader::look_for_lost_land does.
+  Batch(Source& source, const bw::Box& box, bool zero_is_land, Survey& survey);
 
   void send(const GhostRoutes& routes, const bw::Block& block,
             bw::Outbox<GhostMessage>& outbox) const;

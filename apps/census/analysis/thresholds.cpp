@@ -14,10 +14,6 @@ void Moments::add(const Moments& other) {
   count += other.count;
 }
 
-float Moments::threshold(double sigmas) const {
-  const double sigma = count > 0 ? std::sqrt(squares / count) : 0;
-  // Where W overflowed sigma is NaN, and no cell is a core.
-  return std::isnan(sigma) ? -INFINITY : static_cast<float>(-sigmas * sigma);
-}
+double Moments::sigma() const { return count > 0 ? std::sqrt(squares / count) : 0; }
 
 }  // namespace census

@@ -11,7 +11,8 @@ struct Moments {
   void add(const Moments& other);
 
   // Step 3 of census.md, once these are the moments of a whole slice.
-  float threshold(double sigmas) const;
+  double sigma() const;  // It is not finite if W has overflowed.
+  float threshold(double sigmas) const { return static_cast<float>(-sigmas * sigma()); }
 };
 
 }  // namespace census

@@ -21,6 +21,7 @@ class Sequel {
   Sequel(const bw::TableReader& catalog, const Source& source, std::int64_t first_snapshot,
          std::int64_t overlap);
 
+  std::int64_t first_snapshot() const { return first_snapshot_; }
   std::int64_t first_id() const { return first_id_; }
   std::int64_t rows_before() const { return rows_before_; }  // the job's first snapshot
   std::int64_t kept_rows() const { return rows_before_ + std::ssize(ids_); }

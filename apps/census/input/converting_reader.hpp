@@ -13,7 +13,9 @@ class ConvertingReader : public Reader {
   Rect reach(const Rect& /*own*/) const final { return reach_; }
   bool make_row(std::int64_t level, std::int64_t row, float* u, float* v) final;
   Components<Plane> read(std::int64_t level, const Rect& rect) final;
-  void look_for_lost_land(Extremes& extremes) const final { watch_.check(extremes); }
+  std::vector<std::int64_t> look_for_lost_land(Survey& survey) const final {
+    return watch_.check(survey);
+  }
 
  protected:
   using Metrics = bw::CurvilinearGrid::Metrics;

@@ -69,6 +69,8 @@ class FileSource : public Source {
     census::check_no_packed_land(model_, extremes);
   }
 
+  void check_has_sea(const Survey& survey) const override { census::check_has_sea(model_, survey); }
+
   void release(const bw::Box& box) override {
     for (const ModelField& field : model_.fields) {
       const bw::Box own = stored_box(model_, field.values, box);

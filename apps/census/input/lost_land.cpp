@@ -1,20 +1,17 @@
 #include "census/input/lost_land.hpp"
 
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include <algorithm>
 #include <bit>
 #include <blockwork/errors.hpp>
 
-#include "census/input/model_rows.hpp"
+#include "census/input/bounds.hpp"
 #include "census/kernel.hpp"
 
 namespace census {
 namespace {
-
-constexpr float default_fill = 0x1.ep122F;  // NetCDF's
-constexpr float least_fill = 1e30F;         // which arithmetic leaves of it, and no velocity has
-constexpr std::int64_t cells_at_once = 1 << 14;
 
 // The least and the greatest of the finite values, or infinities. They are compared as integers of
 // the same order, since a loop that must mind NaN is not vectorized.
@@ -51,26 +48,20 @@ bool all_around(const auto& cells, std::int64_t j, std::int64_t i, const auto& h
 // One level of one snapshot of a field.
 class Level {
  public:
-  Level(const ModelGrid& model, std::size_t field, std::int64_t snapshot, std::int64_t level)
-      : model_(model), field_(field), snapshot_(snapshot), level_(level) {}
+  Level(const StoredLevel& stored, std::size_t field) : stored_(stored), field_(field) {}
 
   void look(const Rect& rect, std::array<Extreme, 2>& extremes) const {
-    ModelRows rows(model_, own().values);
-    rows.select(box_of(rect, snapshot_, level_));
-    const std::int64_t step = divide_up(cells_at_once, rect.columns);
-    std::vector<float> values(std::min(step, rect.rows) * rect.columns);
-    bool has_water = true;
-    for (std::int64_t j = 0; j < rect.rows; j += step) {
-      const Rect band{rect.first_row + j, rect.first_column, std::min(step, rect.rows - j),
-                      rect.columns};
+    ModelRows rows(stored_.model, stored_.model.fields[field_].values);
+    rows.select(stored_.box_of(rect));
+    std::vector<float> values;
+    StoredLevel::any_band(rect, [&](const Rect& band) {
+      values.resize(band.cells());
       for (std::int64_t row = 0; row < band.rows; ++row)
         rows.unpack(band.first_row + row, band.first_column, band.columns,
                     &values[row * band.columns]);
-      if (model_.mask && !is_staggered()) apply_mask(read_mask(band), values.data());
+      if (stored_.model.mask && !is_staggered()) apply_mask(stored_.mask(band), values.data());
       const auto [least, greatest] = range_of(values.data(), band.cells());
-      if (has_water && (least <= -least_fill || greatest >= least_fill))
-        has_water = check_no_fill(band);
-      if (!own().may_have_lost_land || least > greatest) continue;
+      if (least > greatest) return false;
       for (const int side : {0, 1}) {
         const float value = side == 0 ? least : greatest;
         Extreme found{.height = side == 0 ? -value : value};
@@ -82,40 +73,12 @@ class Level {
           count_shapes(band, value, found);
         extremes[side].add(found);
       }
-    }
+      return false;
+    });
   }
 
  private:
-  const ModelField& own() const { return model_.fields[field_]; }
-  bool is_staggered() const { return model_.stagger != bw::Stagger::none; }
-
-  static bw::Box box_of(const Rect& rect, std::int64_t snapshot, std::int64_t level) {
-    return {
-        {snapshot, level, rect.first_row, rect.first_column},
-        {snapshot + 1, level + 1, rect.first_row + rect.rows, rect.first_column + rect.columns}};
-  }
-
-  template <class T>
-  bw::Array<T> read(const bw::Variable& variable, const Rect& rect, std::int64_t snapshot,
-                    std::int64_t level) const {
-    ModelRows rows(model_, variable);
-    rows.select(box_of(rect, snapshot, level));
-    bw::Array<T> values(rect.box());
-    for (std::int64_t j = rect.first_row; j < rect.first_row + rect.rows; ++j)
-      rows.unpack(j, rect.first_column, rect.columns, &values(j, rect.first_column));
-    return values;
-  }
-
-  // Whether the mask describes this level, and not only the surface.
-  bool has_own_mask() const {
-    return model_.mask && (level_ == 0 || model_.mask->shape()[depth_axis] > 1);
-  }
-
-  // Without a mask, all is sea.
-  bw::Array<double> read_mask(const Rect& rect) const {
-    if (!model_.mask) return bw::Array<double>(rect.box(), 1);
-    return read<double>(*model_.mask, rect, 0, has_own_mask() ? level_ : 0);
-  }
+  bool is_staggered() const { return stored_.model.stagger != bw::Stagger::none; }
 
   // A mask removes cells. But on a C-grid, one on the coast still takes in its closed face.
   static void apply_mask(const bw::Array<double>& mask, float* values) {
@@ -125,73 +88,17 @@ class Level {
     }
   }
 
-  // As a record is that was never written. It has no eddies, as if it were NaN. This reads the
-  // whole level, so ask only before refusing it.
-  bool is_all_default_fill() const {
-    const auto is_water = [](float one) { return std::isfinite(one) && one != default_fill; };
-    for (const ModelField& field : model_.fields) {
-      const bw::Coords shape = field.values.shape();
-      const std::int64_t step = divide_up(cells_at_once, shape[x_axis]);
-      for (std::int64_t j = 0; j < shape[y_axis]; j += step) {
-        const bw::Array<float> values =
-            read<float>(field.values, {j, 0, step, shape[x_axis]}, snapshot_, level_);
-        if (std::ranges::any_of(values.values(), is_water)) return false;
-      }
-    }
-    return true;
-  }
-
-  // A cell without a position is land too.
-  bw::Array<double> read_sea(const Rect& rect) const {
-    bw::Array<double> mask = read_mask(rect);
-    if (!model_.axes.curvilinear) return mask;
-    const bw::Array<bw::Position> positions = model_.axes.curvilinear->positions(rect.box());
-    for (std::int64_t at = 0; at < rect.cells(); ++at) {
-      if (std::isnan(positions.values()[at][0])) mask.values()[at] = 0;
-    }
-    return mask;
-  }
-
-  // Returns false if the level has no water, so that the rest of it need not be checked.
-  bool check_no_fill(const Rect& rect) const {
-    const bw::Array<float> values = read<float>(own().values, rect, snapshot_, level_);
-    const bw::Array<float> other = read<float>(
-        model_.fields[model_.fields.size() - 1 - field_].values, rect, snapshot_, level_);
-    const bw::Array<double> mask = read_sea(rect.widened(1));
-    const std::int64_t across = model_.stagger == bw::Stagger::after ? 1 : -1;
-    const auto is_used = [&](std::int64_t j, std::int64_t i) {
-      if (!is_staggered()) return mask(j, i) >= 0.01 && std::isfinite(other(j, i));
-      return mask(j, i) >= 0.01 ||
-             (field_ == 0 ? mask(j, i + across) : mask(j + across, i)) >= 0.01;
-    };
-    for (std::int64_t j = rect.first_row; j < rect.first_row + rect.rows; ++j) {
-      for (std::int64_t i = rect.first_column; i < rect.first_column + rect.columns; ++i) {
-        const float size = std::abs(values(j, i));
-        const bool is_fill =
-            own().may_have_lost_land ? size >= least_fill && size < INFINITY : size == default_fill;
-        if (!is_fill || !is_used(j, i)) continue;
-        if (is_all_default_fill()) return false;
-        throw bw::BadInput(fmt::format(
-            "{}: '{}' holds {:.3g} in level {} of snapshot {}, as NetCDF's default fill value is "
-            "where xarray has not masked it; give the model's own files, or mask the land with "
-            ".where()",
-            own().values.path_at({snapshot_, 0, 0, 0}), own().name, values(j, i), level_,
-            snapshot_));
-      }
-    }
-    return true;
-  }
-
   // Water that is clipped, or flows evenly, joins the rest by steps like those beyond.
   void count_shapes(const Rect& rect, float value, Extreme& found) const {
-    bw::Array<float> values = read<float>(own().values, rect.widened(3), snapshot_, level_);
-    if (!is_staggered()) apply_mask(read_sea(rect.widened(3)), values.values().data());
-    const bw::Array<double> mask = read_mask(rect.widened(1));
+    bw::Array<float> values = stored_.values(field_, rect.widened(3));
+    if (!is_staggered()) apply_mask(stored_.sea(rect.widened(3)), values.values().data());
+    const bw::Array<double> mask = stored_.mask(rect.widened(1));
     for (std::int64_t j = rect.first_row; j < rect.first_row + rect.rows; ++j) {
       for (std::int64_t i = rect.first_column; i < rect.first_column + rect.columns; ++i) {
         if (!all_around(values, j, i, [&](float one) { return one == value; })) continue;
         ++found.flat;
-        if (has_own_mask() && all_around(mask, j, i, [](double sea) { return sea >= 0.01; }))
+        if (stored_.has_own_mask() &&
+            all_around(mask, j, i, [](double sea) { return sea >= 0.01; }))
           ++found.in_sea;
         for (const auto [dj, di] : {std::array{0, 1}, {0, -1}, {1, 0}, {-1, 0}}) {
           const float next = values(j + 2 * dj, i + 2 * di);
@@ -204,21 +111,27 @@ class Level {
     }
   }
 
-  const ModelGrid& model_;
+  const StoredLevel& stored_;
   std::size_t field_;
-  std::int64_t snapshot_;
-  std::int64_t level_;
 };
 
-// A `_FillValue` takes the place of the default, which is then read as a number.
-bool can_hold_default_fill(const Encoding& encoding) {
-  const auto lacks_it = []<class T>(const std::vector<T>& missing) {
-    if constexpr (std::is_floating_point_v<T>) {
-      return std::ranges::count(missing, default_fill) == 0;
-    }
-    return false;
-  };
-  return std::visit(lacks_it, encoding.missing);
+// In magnitude, and with room for rounding.
+float greatest_value_of(const Encoding& encoding) {
+  if (encoding.type() <= bw::DataType::float64) return INFINITY;
+  const double stored = std::ldexp(1, 8 * static_cast<int>(encoding.cell_bytes()));
+  return static_cast<float>(1.001 *
+                            (stored * std::abs(encoding.scale) + std::abs(encoding.offset)));
+}
+
+// Land has one value, and so has a sea at rest.
+bool has_three_values(const StoredLevel& stored, std::size_t field, const Rect& cells) {
+  std::vector<float> seen;
+  return StoredLevel::any_band(cells, [&](const Rect& band) {
+    return std::ranges::any_of(stored.values(field, band).values(), [&](float value) {
+      if (std::isfinite(value) && std::ranges::count(seen, value) == 0) seen.push_back(value);
+      return seen.size() == 3;
+    });
+  });
 }
 
 // Fewer cells than these may fit the pattern by chance.
@@ -230,10 +143,9 @@ bool is_land(const Extreme& extreme) {
 
 // Adds a level's extremes if its range says all that Level::look would find. The range may take in
 // the cells of other blocks, which changes no extreme of the whole input.
-bool add_if_certain(const ModelGrid& model, const ModelField& field, const ValueRange& range,
+bool add_if_certain(const ModelGrid& model, const ValueRange& range,
                     std::array<Extreme, 2>& extremes) {
-  if (std::max(range.all.height(0), range.all.height(1)) >= least_fill) return false;
-  if (!field.may_have_lost_land) return true;
+  if (std::max(range.all.height(0), range.all.height(1)) == INFINITY) return false;
   const bool may_be_masked = model.mask && model.stagger == bw::Stagger::none;
   for (const int side : {0, 1}) {
     const float height = range.all.height(side);
@@ -252,25 +164,74 @@ LostLandWatch::LostLandWatch(const ModelGrid& model, const bw::Box& cells, std::
   cells_.upper[time_axis] = snapshot + 1;
   for (std::size_t c = 0; c < model.fields.size(); ++c) {
     const ModelField& field = model.fields[c];
-    if (field.may_have_lost_land ||
-        can_hold_default_fill(field.values.encoding_at({snapshot, 0, 0, 0}))) {
+    greatest_[c] = greatest_value_of(field.values.encoding_at({snapshot, 0, 0, 0}));
+  }
+  // Most packed integers cannot pass the bound.
+  const bool is_bounded = is_within_bound(model, greatest_);
+  for (std::size_t c = 0; c < model.fields.size(); ++c) {
+    if (!is_bounded || model.mask || model.fields[c].may_have_lost_land)
       ranges_[c].resize(cells_.shape()[depth_axis]);
-    }
   }
 }
 
-void LostLandWatch::check(Extremes& extremes) const {
-  for (std::size_t c = 0; c < model_.fields.size(); ++c) {
-    const ModelField& field = model_.fields[c];
-    const bw::Box own = stored_box(model_, field.values, cells_);
-    if (ranges_[c].empty() || own.cells() == 0) continue;
-    const bool is_noted = own.intersect(model_.cells_read(c, cells_)) == own;
-    for (std::int64_t k = own.lower[depth_axis]; k < own.upper[depth_axis]; ++k) {
-      const ValueRange& range = ranges_[c][k - cells_.lower[depth_axis]];
-      if (!is_noted || !add_if_certain(model_, field, range, extremes[c]))
-        Level(model_, c, cells_.lower[time_axis], k).look(Rect::of(own), extremes[c]);
+std::vector<std::int64_t> LostLandWatch::check(Survey& survey) const {
+  std::vector<std::int64_t> unwritten;
+  for (std::int64_t k = 0; k < cells_.shape()[depth_axis]; ++k) {
+    const StoredLevel stored(model_, cells_.lower[time_axis], cells_.lower[depth_axis] + k);
+    Components<float> greatest = greatest_;
+    for (std::size_t c = 0; c < model_.fields.size(); ++c) {
+      if (ranges_[c].empty()) continue;
+      greatest[c] = std::max({ranges_[c][k].all.height(0), ranges_[c][k].all.height(1), 0.0F});
+    }
+    if (!is_within_bound(model_, greatest) && !check_bound(stored, Rect::of(cells_))) {
+      unwritten.push_back(k);
+      continue;
+    }
+    for (std::size_t c = 0; c < model_.fields.size(); ++c) {
+      if (!ranges_[c].empty()) add_to(survey, stored, c, ranges_[c][k]);
     }
   }
+  return unwritten;
+}
+
+void LostLandWatch::add_to(Survey& survey, const StoredLevel& stored, std::size_t field,
+                           const ValueRange& range) const {
+  const bw::Box own = stored_box(model_, model_.fields[field].values, cells_);
+  if (own.cells() == 0) return;
+  if (model_.mask && survey.sea != Sea::moving && !survey.has_varied_values)
+    survey.has_varied_values = -range.all.height(0) < range.all.height(1) &&
+                               has_three_values(stored, field, Rect::of(own));
+  if (!model_.fields[field].may_have_lost_land) return;
+  const bool is_noted = own.intersect(model_.cells_read(field, cells_)) == own;
+  if (!is_noted || !add_if_certain(model_, range, survey.extremes[field]))
+    Level(stored, field).look(Rect::of(own), survey.extremes[field]);
+}
+
+void check_has_sea(const ModelGrid& model, const Survey& survey) {
+  const bool hides_flow = survey.has_varied_values && !model.land_is_marked;
+  if (survey.sea == Sea::moving || (survey.sea == Sea::still && !hides_flow)) return;
+  const ModelField& field = model.fields[0];
+  const std::string path = field.values.path_at({0, 0, 0, 0});
+  if (survey.sea == Sea::still) {
+    throw bw::BadInput(fmt::format(
+        "{}: found no sea that moves, although '{}' varies where the mask has land; if the mask is "
+        "inverted, give as --mask one that is 1 on the sea. If the sea is at rest, give "
+        "--land-is-marked",
+        path, field.name));
+  }
+  const Axes& axes = model.axes;
+  throw bw::BadInput(fmt::format(
+      "{}: found no sea at all, since in each of the {} cells {}; {}", path,
+      fmt::join(axes.shape(), " x "),
+      model.has_heights()
+          ? fmt::format("'{}' is land or missing, lies beside such a cell, or is within 5 degrees "
+                        "of the equator",
+                        field.name)
+          : fmt::format("'{}' or '{}' is land or missing{}", field.name, model.fields[1].name,
+                        model.stagger == bw::Stagger::none ? "" : ", or all four faces are 0"),
+      survey.has_varied_values
+          ? "if the mask is inverted, give as --mask one that is 1 on the sea, or leave it out"
+          : "give files that have values at sea, and a --select that takes in some of those"));
 }
 
 // The default fill of integers is about their least, or if they are unsigned, their greatest. Land

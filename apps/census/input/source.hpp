@@ -7,6 +7,7 @@
 #include <cstring>
 #include <memory>
 
+#include "census/analysis/slice.hpp"
 #include "census/geometry.hpp"
 #include "census/kernel.hpp"
 
@@ -90,6 +91,23 @@ struct Extreme {
 };
 using Extremes = Components<std::array<Extreme, 2>>;  // of each field, the least and the greatest
 
+// What the blocks note of their cells, for the checks that need the whole input.
+struct Survey {
+  Extremes extremes;
+  Sea sea = Sea::none;
+  // Whether the files hold more than land and a sea at rest could. It is looked for only beside a
+  // mask, and while no moving sea has been found.
+  bool has_varied_values = false;
+
+  void add(const Survey& more) {
+    for (const int field : {0, 1}) {
+      for (const int side : {0, 1}) extremes[field][side].add(more.extremes[field][side]);
+    }
+    sea = std::max(sea, more.sea);
+    has_varied_values |= more.has_varied_values;
+  }
+};
+
 // Reads from one snapshot of one box.
 class Reader {
  public:
@@ -114,8 +132,9 @@ class Reader {
   }
 
   // Throws BadInput for land that has become a number: see lost_land.hpp. Call it once every cell
-  // of the box has been read, and before the box is released.
-  virtual void look_for_lost_land(Extremes& /*extremes*/) const {}
+  // of the box has been read, and before the box is released. Returns the levels that were never
+  // written, counted from the box's first. Their cells must be taken for land.
+  virtual std::vector<std::int64_t> look_for_lost_land(Survey& /*survey*/) const { return {}; }
 };
 
 // A variable of --measure, which measured.hpp reads.
@@ -164,6 +183,8 @@ class Source {
 
   // Throws BadInput if the extremes of all blocks show land that has become a number.
   virtual void check_no_packed_land(const Extremes& /*extremes*/) const {}
+  // The same if the survey of all blocks shows no sea.
+  virtual void check_has_sea(const Survey& /*survey*/) const {}
 
   // Hints that a box will be read soon, and that this block has read it for the last time.
   virtual void prefetch(const bw::Box& /*box*/) {}

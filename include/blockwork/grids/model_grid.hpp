@@ -53,7 +53,8 @@ struct ModelOptions {
   bool ignore_dates = false;  // see JoinOptions
   // Stops looking for land that xarray has written as a number, and so admits clipped velocities,
   // which look the same. It is off because such land would be taken for water. Turn it on if all
-  // land is missing or masked (journal/reading-what-a-file-says.md).
+  // land is missing or masked (journal/reading-what-a-file-says.md). In the census it also admits
+  // speeds above 500 m/s, and heights beyond 500 m (journal/input-that-is-no-sea.md).
   bool land_is_marked = false;
 
   // Takes each value of a measured variable for the cell that has its indices. It is off because a
@@ -172,6 +173,7 @@ struct ModelGrid {
   Stagger stagger = Stagger::none;
   Orientation components = Orientation::east;
   bool zero_is_land = false;
+  bool land_is_marked = false;
   Rereadable rereadable;              // for Job::load
   std::string summary;                // one line for the user, on what was chosen
   std::vector<std::string> warnings;  // more of them, as on a gap in the dates
