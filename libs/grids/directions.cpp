@@ -103,7 +103,7 @@ void check_is_right_handed(const FileVariable& u, const FileVariable& v,
 }
 
 // As on any 1-D axes, the components point toward rising coordinates.
-Orientation along_rotated_axes(const CoordinatePair& cells) {
+Orientation along_axes(const CoordinatePair& cells) {
   ModelAxes axes;
   set_rectilinear_axes(cells, axes);
   const auto falls = [](const Coordinate1D& axis) {
@@ -111,8 +111,22 @@ Orientation along_rotated_axes(const CoordinatePair& cells) {
   };
   if (!falls(axes.x)) return falls(axes.y) ? Orientation::falling_rows : Orientation::grid;
   if (!falls(axes.y)) return Orientation::falling_columns;
-  cells.x.refuse(fmt::format("'{}' and '{}' both fall about a rotated pole; sort one of them",
-                             cells.x.name(), cells.y.name()));
+  cells.x.refuse(fmt::format("'{}' and '{}' both fall {}; sort one of them", cells.x.name(),
+                             cells.y.name(),
+                             cells.x.metres() ? "on a projection" : "about a rotated pole"));
+}
+
+// The same on a projection, whose maps must agree that y lies to the left of x.
+Orientation along_projection(const FileVariable& u, const CoordinatePair& axes,
+                             const Coordinates2D& maps) {
+  const Orientation components = along_axes(axes);
+  const std::int64_t votes = handedness(maps);
+  if (components == Orientation::grid ? votes >= 0 : votes <= 0) return components;
+  u.refuse(fmt::format(
+      "by its longitudes and latitudes, '{}' lies to the right of '{}', so the grid is mirrored; "
+      "give --components falling-rows if v points toward falling rows, falling-columns if u points "
+      "toward falling columns, grid if both point toward rising ones, or east",
+      axes.y.name(), axes.x.name()));
 }
 
 }  // namespace
@@ -125,7 +139,11 @@ Orientation find_orientation(const Fields& fields, const CoordinatePair& cells,
   if (!maps) return Orientation::east;
   check_point_alike(fields.us);
   if (is_eastward(u)) return Orientation::east;
-  if (cells.is_1d()) return along_rotated_axes(cells);
+  if (cells.is_1d()) return along_axes(cells);
+  if (const std::optional<CoordinatePair> own = own_axes(u);
+      own && own->x.metres() && own->y.metres() && axes.spherical && !has_x_before_y(u)) {
+    return along_projection(u, *own, *maps);
+  }
   check_is_right_handed(u, fields.vs[0], *maps);
   return Orientation::grid;
 }

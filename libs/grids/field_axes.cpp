@@ -54,7 +54,20 @@ class Arranger {
     return static_cast<int>(found - about_.axes.begin());
   }
 
-  // The axes of the cells' coordinates; or those that say that they are y and x; or the last two.
+  // A swath has a time for each of its lines, which are an axis of its maps all the same.
+  std::optional<std::array<int, 2>> plane_of_named_maps() const {
+    for (const std::string& name : field_.named_coordinates()) {
+      const FileVariable map{field_.file, field_.file->find(name)};
+      if (map.info == nullptr || map.rank() != 2 || !map.has_units_of(Angle::longitude)) continue;
+      const std::optional<int> one = axis_named(map.dimension(0));
+      const std::optional<int> two = axis_named(map.dimension(1));
+      if (one && two && one != two) return std::array{std::min(*one, *two), std::max(*one, *two)};
+    }
+    return std::nullopt;
+  }
+
+  // The axes of the cells' coordinates; or those that say that they are y and x; or those of the
+  // field's maps; or the last two.
   std::array<int, 2> find_plane(const std::optional<CoordinatePair>& cells, bool is_section) const {
     const auto ordered = [](int a, int b) { return std::array{std::min(a, b), std::max(a, b)}; };
     if (cells && cells->x.rank() > 0 && cells->y.rank() > 0) {
@@ -66,6 +79,7 @@ class Arranger {
     const std::optional<int> along_y = about_.find(y);
     const std::optional<int> along_x = about_.find(x);
     if (along_y && along_x && !is_section) return ordered(*along_y, *along_x);
+    if (const auto of_maps = plane_of_named_maps(); of_maps && !is_section) return *of_maps;
     std::vector<int> rest = leading_;
     std::erase_if(rest, [&](int axis) { return role(axis) == time || role(axis) == other; });
     if (rest.size() < 2) refuse_axes();
@@ -181,7 +195,8 @@ bool has_maps(const FileVariable& u, const std::optional<CoordinatePair>& cells,
 
 Fields find_fields(const Dataset& dataset, const ModelOptions& options) {
   const auto [u, v] = field_names(dataset, options);
-  const std::string option = options.ssh ? "--ssh" : "--u and --v";
+  std::string option = options.ssh ? "--ssh" : "--u and --v";
+  if (!options.ssh && !options.u && !options.v) option += ", or --ssh for a height of the sea,";
   Fields fields{required_variables(dataset, u, option), required_variables(dataset, v, option)};
   const auto for_each_part = [&](const auto& change) {
     for (FileVariable& part : fields.us) part = change(part);

@@ -10,6 +10,7 @@
 #include <numeric>
 #include <sstream>
 
+#include "grids/named_maps.hpp"
 #include "io/variable_layout.hpp"
 
 namespace bw::grids {
@@ -123,6 +124,18 @@ Coordinates2D points_of_maps(const CoordinatePair& maps) {
   return {.rows = rows, .columns = columns, .read = read};
 }
 
+// A cylindrical projection has one longitude for each column, and one latitude for each row.
+std::optional<FileVariable> named_angle_along(const FileVariable& field, int axis) {
+  for (const std::string& name : field.named_coordinates()) {
+    const FileVariable line{field.file, field.file->find(name)};
+    if (line.info != nullptr && line.info->dimensions == std::vector{field.dimension(axis)} &&
+        (line.has_units_of(Angle::longitude) || line.has_units_of(Angle::latitude))) {
+      return line;
+    }
+  }
+  return std::nullopt;
+}
+
 }  // namespace
 
 Variable FileVariable::values() const {
@@ -171,7 +184,9 @@ std::optional<FileVariable> FileVariable::coordinate(int axis) const {
 }
 
 std::vector<std::string> FileVariable::named_coordinates() const {
-  std::istringstream names(info->text("coordinates"));
+  std::string text = info->text("coordinates");
+  std::ranges::replace(text, ',', ' ');  // as some write it, against CF
+  std::istringstream names(text);
   return {std::istream_iterator<std::string>(names), {}};
 }
 
@@ -274,10 +289,19 @@ std::optional<CoordinatePair> own_axes(const FileVariable& field) {
   const std::optional<FileVariable> y = field.coordinate(-2);
   const auto is_known = [](const FileVariable& axis) { return axis.metres() || axis.degrees(); };
   if (!x || !y || !is_known(*x) || !is_known(*y)) return std::nullopt;
+  if (x->metres() && y->metres()) {
+    const std::optional<FileVariable> along_x = named_angle_along(field, -1);
+    const std::optional<FileVariable> along_y = named_angle_along(field, -2);
+    if (along_x && along_y) return CoordinatePair{*along_x, *along_y};
+  }
   return CoordinatePair{*x, *y};
 }
 
 std::optional<CoordinatePair> own_coordinates(const FileVariable& field, const Dataset& dataset) {
+  if (std::optional<CoordinatePair> named = named_maps(field, dataset);
+      named && named->x.long_leading_axes() + named->y.long_leading_axes() == 0) {
+    return named;
+  }
   std::vector<FileVariable> candidates;
   for (const std::string& name : field.named_coordinates()) {
     if (const VariableInfo* own = field.file->find(name)) candidates.push_back({field.file, own});
@@ -360,8 +384,8 @@ void check_one_longitude(const FileVariable& field, const FileVariable& chosen,
   }
 }
 
-std::optional<FileVariable> bent_latitude(const FileVariable& field, const CoordinatePair& axes) {
-  if (axes.x.metres() || field.rows() == 0) return std::nullopt;
+bool has_nominal_axes(const FileVariable& field, const CoordinatePair& axes) {
+  if (axes.x.metres() || field.rows() == 0) return false;
   for (const std::string& name : field.named_coordinates()) {
     const VariableInfo* info = field.file->find(name);
     if (info == nullptr) continue;
@@ -378,14 +402,10 @@ std::optional<FileVariable> bent_latitude(const FileVariable& field, const Coord
     for (const std::int64_t row : {std::int64_t{0}, field.rows() - 1}) {
       line.lower[y_axis] = row;
       line.upper[y_axis] = row + 1;
-      if (range_of(latitude.values(), line, 90) > mean_step) return latitude;
+      if (range_of(latitude.values(), line, 90) > mean_step) return true;
     }
   }
-  return std::nullopt;
-}
-
-bool has_nominal_axes(const FileVariable& field, const CoordinatePair& axes) {
-  return bent_latitude(field, axes).has_value();
+  return false;
 }
 
 }  // namespace bw::grids

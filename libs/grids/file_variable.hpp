@@ -85,7 +85,8 @@ struct CoordinatePair {
   [[noreturn]] void refuse_units() const;  // for being an angle and a length
 };
 
-// The field's last two axes, if they have coordinates in degrees or lengths.
+// The field's last two axes, if they have coordinates in degrees or lengths. A 1-D longitude and
+// latitude that it names take the place of lengths.
 std::optional<CoordinatePair> own_axes(const FileVariable& field);
 // The longitude and latitude that belong to the field, or else its own axes.
 std::optional<CoordinatePair> own_coordinates(const FileVariable& field, const Dataset& dataset);
@@ -99,7 +100,5 @@ void check_one_longitude(const FileVariable& field, const FileVariable& chosen,
 // Whether the field names a 2-D latitude that varies along a row, so that its 1-D axes in degrees
 // are only nominal.
 bool has_nominal_axes(const FileVariable& field, const CoordinatePair& axes);
-// The variable that shows this. It may have a map for each snapshot.
-std::optional<FileVariable> bent_latitude(const FileVariable& field, const CoordinatePair& axes);
 
 }  // namespace bw::grids

@@ -260,6 +260,11 @@ bool has_rotated_pole(const FileVariable& field, const CoordinatePair& cells,
   return mapping != nullptr && kind_of(*mapping) == "rotated_latitude_longitude";
 }
 
+bool is_projected(const FileVariable& field, const CoordinatePair& axes) {
+  return axes.x.metres() && (!name_of_mapping(field, axes.x).empty() ||
+                             axes.x.info->text("standard_name").starts_with("projection_"));
+}
+
 std::array<Position, 3> find_rotation(std::span<const FileVariable> parts,
                                       const CoordinatePair& cells, const Dataset& dataset) {
   const std::array pole = pole_of(parts[0], cells, dataset);

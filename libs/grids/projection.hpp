@@ -16,6 +16,9 @@ inline constexpr double max_angle_to_east = 5 * std::numbers::pi / 180;
 bool has_rotated_pole(const FileVariable& field, const CoordinatePair& cells,
                       const Dataset& dataset);
 
+// Whether a field's axes of length are said to be those of a map projection.
+bool is_projected(const FileVariable& field, const CoordinatePair& axes);
+
 // Coordinates2D::rotation for such cells, by the grid mapping of each file's part of a field.
 // Throws BadInput if that is missing, or if the files differ in it.
 std::array<Position, 3> find_rotation(std::span<const FileVariable> parts,

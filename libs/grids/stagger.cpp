@@ -95,8 +95,10 @@ double cells_apart(const CoordinatePair& at_u, const CoordinatePair& at_v) try {
 
 // Rule 2: where v's points lie among u's along a row, and u's among v's along a column.
 std::optional<Stagger> from_positions(const CoordinatePair& at_u, const CoordinatePair& at_v) {
-  const Coordinates2D u_points = at_u.points();
-  const Coordinates2D v_points = at_v.points();
+  Coordinates2D u_points = at_u.points();
+  Coordinates2D v_points = at_v.points();
+  u_points.rows = v_points.rows = std::min(u_points.rows, v_points.rows);
+  u_points.columns = v_points.columns = std::min(u_points.columns, v_points.columns);
   const std::int64_t columns = u_points.columns;
   const auto median_along = [&](bool is_row) {
     const auto add_shifts = [&](const Box& rows, std::vector<double>& shifts) {
@@ -200,20 +202,36 @@ std::optional<KnownGrid> find_known_grid(const Dataset& dataset) {
   return std::nullopt;
 }
 
-Stagger stagger_by_shapes(const FileVariable& u, const FileVariable& v) {
-  return u.columns() > v.columns() ? Stagger::before : Stagger::after;
+std::optional<Stagger> stagger_by_shapes(const FileVariable& u, const FileVariable& v) {
+  const std::int64_t more_faces = u.columns() - v.columns() + v.rows() - u.rows();
+  if (more_faces == 0) return std::nullopt;
+  return more_faces > 0 ? Stagger::before : Stagger::after;
 }
 
 Stagger find_stagger(const FileVariable& u, const FileVariable& v, const Dataset& dataset) {
-  const std::optional<CoordinatePair> at_u = own_coordinates(u, dataset);
-  const std::optional<CoordinatePair> at_v = own_coordinates(v, dataset);
-  if (u.columns() != v.columns()) {
+  std::optional<CoordinatePair> at_u = own_coordinates(u, dataset);
+  std::optional<CoordinatePair> at_v = own_coordinates(v, dataset);
+  // Velocities on different axes that name one map have named that of their cells.
+  if (at_u && at_v && !at_u->is_1d() && at_u->x.file == at_v->x.file &&
+      at_u->x.name() == at_v->x.name() &&
+      (u.dimension(-1) != v.dimension(-1) || u.dimension(-2) != v.dimension(-2))) {
+    at_u = own_axes(u);
+    at_v = own_axes(v);
+  }
+  const std::optional<Stagger> by_shapes = stagger_by_shapes(u, v);
+  if (by_shapes && u.columns() != v.columns() && u.rows() != v.rows()) {
     if (at_u && at_v) refuse_if_apart(cells_apart(*at_u, *at_v), *at_u, *at_v);
-    return stagger_by_shapes(u, v);
+    return *by_shapes;
   }
-  if (at_u && at_v) {
-    if (const std::optional<Stagger> found = from_positions(*at_u, *at_v)) return *found;
+  const std::optional<Stagger> found = at_u && at_v ? from_positions(*at_u, *at_v) : std::nullopt;
+  // A channel has a face more only between its walls. But so has a field that was cut carelessly.
+  if (by_shapes && found != by_shapes) {
+    u.refuse(fmt::format(
+        "the shapes of {} and {} fit no stagger; cut both to the same cells, or if they are a "
+        "C-grid that is periodic along one axis, give --stagger {}",
+        u.describe(), v.describe(), name_of(*by_shapes)));
   }
+  if (found) return *found;
   if (u.file == v.file && u.info->dimensions == v.info->dimensions) return Stagger::none;
   if (const std::optional<KnownGrid> known = find_known_grid(dataset)) return known->stagger;
   u.refuse(fmt::format(

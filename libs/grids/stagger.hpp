@@ -11,8 +11,8 @@ struct KnownGrid {
 };
 std::optional<KnownGrid> find_known_grid(const Dataset& dataset);
 
-// For u and v that differ in their number of columns.
-Stagger stagger_by_shapes(const FileVariable& u, const FileVariable& v);
+// None if u and v have the same number of rows and of columns.
+std::optional<Stagger> stagger_by_shapes(const FileVariable& u, const FileVariable& v);
 
 // By the four rules of grids.md. Throws BadInput if none applies, or an axis seems reversed.
 Stagger find_stagger(const FileVariable& u, const FileVariable& v, const Dataset& dataset);
