@@ -280,7 +280,7 @@ def _as_axis(variable: Any) -> Any:
 
     encoding = {key: variable.encoding[key] for key in ("units", "calendar") if key in variable.encoding}
     attrs = {key: value for key, value in variable.attrs.items()
-             if key in (*DESCRIBING, *PACKING, *OF_TIMES)}
+             if key in (*DESCRIBING, *PACKING, *OF_TIMES) and not isinstance(value, (np.datetime64, np.timedelta64))}
     stored = xarray.conventions.encode_cf_variable(xarray.Variable(
         variable.dims, variable.values, attrs,
         encoding | {"dtype": "f8"} if encoding and variable.dtype.kind in "MmO" else {}))
