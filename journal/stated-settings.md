@@ -7,7 +7,7 @@ An independent check of 05d6177e found four wrong answers in the readers, and al
 went on with a default: a size of 4 for a shuffle, one of two fill values, no times, a mark of 0. Our tests had written their files with xarray, zarr and netCDF4's HDF5 only.
 
 So we read each reader for other defaults, and wrote [one ocean in about 200 ways](../tests/python/writers.py) with the NetCDF library, NCO, CDO, xarray and zarr.
-That test takes about 40 s on four cores. The search and the test together gave six more pages in [the list of bugs](bugs/README.md).
+That test takes about 40 s on four cores. The search and the test together gave five more pages in [the list of bugs](bugs/README.md).
 
 ## The choices
 | case | options | choice |
@@ -24,6 +24,8 @@ That test takes about 40 s on four cores. The search and the test together gave 
 ## What was looked at and left
 - HDF5's filters either carry their settings in the file's own fields or are refused by number. The fill value of an HDF5 dataset is no mark, as it is none to the NetCDF library.
 - The `fill_value` of Zarr 3 is no mark. Every array must have one, and xarray states its mark in an attribute.
+- Times in weeks or years give a warning and no dates. Their order and gaps are checked. We tried giving dates, and an earlier record in CSV could then not be appended to.
+- A packed column of a table reaches `bw.tracks` as its stored integers, but with its scale, so the output is right.
 - The classic format has no settings. Parquet is read only if Blockwork wrote it, and a field of a CSV that is no number is refused.
 - The NetCDF library writes the attributes of a Zarr store with six digits. A mark with more no longer matches its land, for that library either, and the census's bound on speeds is what catches it.
 

@@ -8,8 +8,8 @@ Group: input. Kind: wrong answer. Rank: 2. State: fixed.
 
 **Cause.** Steps between such numbers are no durations, so the search for gaps was turned off.
 
-**Fix.** A series turns them into seconds since 1970, in the file's calendar.
+**Fix.** They are turned into seconds since 1970, in the file's calendar, for the census and for `bw.label`.
 
 **Test.** `test_stated_times.py::test_cdos_absolute_times_have_dates_and_gaps`
 
-**Cost.** A record that was made from such files must be made again before it is appended to. An array of xarray still has no gaps along such numbers in `bw.label`.
+**Cost.** A record that was made from such files must be made again before it is appended to.

@@ -77,10 +77,6 @@ std::optional<Calendar> calendar_named(const std::string& name) {
 std::optional<double> seconds_in(std::string unit, Calendar calendar) {
   static const std::map<std::string, double> units{{"nanosecond", 1e-9},
                                                    {"microsecond", 1e-6},
-                                                   {"ns", 1e-9},
-                                                   {"us", 1e-6},
-                                                   {"ms", 1e-3},
-                                                   {"msec", 1e-3},
                                                    {"millisecond", 1e-3},
                                                    {"second", 1},
                                                    {"sec", 1},
@@ -91,13 +87,9 @@ std::optional<double> seconds_in(std::string unit, Calendar calendar) {
                                                    {"hr", 3600},
                                                    {"h", 3600},
                                                    {"day", day_seconds},
-                                                   {"d", day_seconds},
-                                                   {"week", 7 * day_seconds},
-                                                   {"common_year", 365 * day_seconds}};
+                                                   {"d", day_seconds}};
   if (unit.size() > 2 && unit.ends_with('s')) unit.pop_back();
   if (unit == "month" && calendar == Calendar::days_360) return 30 * day_seconds;
-  if (unit == "year" && calendar >= Calendar::no_leap)
-    return day_number({1, 1, 1}, calendar) * day_seconds;
   const auto found = units.find(unit);
   return found == units.end() ? std::nullopt : std::optional(found->second);
 }

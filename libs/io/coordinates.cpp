@@ -27,7 +27,7 @@ bool is_named_time(const VariableInfo& variable) {
 // MOM's files may have only `calendar_type`. A calendar that `month_lengths` defines has no name.
 std::string calendar_of(const VariableInfo& time) {
   for (const char* name : {"calendar", "calendar_type"}) {
-    if (const std::string text = time.text(name); !text.empty()) return text;
+    if (std::string text = time.text(name); !text.empty()) return text;
     if (const double days = time.number_or(name, 0); days != 0) return fmt::format("{}", days);
   }
   return time.attributes.contains("month_lengths") ? "none" : "";

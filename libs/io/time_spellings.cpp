@@ -41,6 +41,9 @@ std::optional<std::string> calendar_of_cf(const std::string& name) {
 std::string with_usual_epoch(std::string units) {
   static const std::vector<std::pair<std::regex, std::string>> changes{
       {std::regex(R"(^(?:julian )?(\w+) +(?:since|after|from|ref) +)"), "$1 since "},
+      {std::regex("^ms(ecs?)? "), "milliseconds "},
+      {std::regex("^us "), "microseconds "},
+      {std::regex("^ns "), "nanoseconds "},
       {std::regex(R"(since (\d{4})(\d\d)(\d\d)(?!\d))"), "since $1-$2-$3"},
       {std::regex(R"(since (\d{4})([/. ])(\d\d?)\2(\d\d?)(?!\d))"), "since $1-$3-$4"},
       {std::regex(R"(since (\d\d?)[- ]([a-z]{3})[- ](\d{4})(?!\d))"), "since $3-$2-$1"},

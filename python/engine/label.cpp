@@ -13,6 +13,7 @@
 #include <blockwork/io/series.hpp>
 
 #include "fields.hpp"
+#include "io/units.hpp"
 #include "loan.hpp"
 
 namespace engine {
@@ -144,11 +145,15 @@ class LabelStep {
 
 void bind_label(nb::module_& module) {
   using namespace nb::literals;
-  module.def("gaps_in_time", [](const std::vector<double>& times, const std::string& units) {
-    std::vector<std::int64_t> gaps = bw::gaps_in_time(times, units);
-    bw::check_first_step(times, gaps, "leave out the first snapshot");
-    return gaps;
-  });
+  module.def("gaps_in_time",
+             [](std::vector<double> times, const std::string& units, const std::string& calendar) {
+               bw::io::TimeUnits counted{units, calendar};
+               bw::respell_times(counted.units, counted.calendar);
+               bw::io::count_spelled_dates(times, counted);
+               std::vector<std::int64_t> gaps = bw::gaps_in_time(times, counted.units);
+               bw::check_first_step(times, gaps, "leave out the first snapshot");
+               return gaps;
+             });
   module.def("gaps_along", &bw::gaps_along);
   module.def("machines_and_memory", [](const bw::RunOptions& options) {
     const bw::Resources resources = options.resources();

@@ -11,7 +11,7 @@ std::vector<Bytes> seeds() {
   std::vector<Bytes> inputs;
   for (const std::string_view text :
        {"days since 1980\nTHIRTY_DAY_MONTHS", "Hours after 01-JAN-1950 12:00:00 UTC+1\njulian",
-        "years since 19500101T000000Z\n365", "s since 1950/1/1_00:00:00.5\n",
+        "ms since 19500101T000000Z\n365", "s since 1950/1/1_00:00:00.5\n",
         "day as %Y%m%d.%f\nnoleap", "month as %Y%m.%f\n"}) {
     inputs.push_back(Bytes::copy_of(text));
   }

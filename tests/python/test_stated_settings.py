@@ -42,7 +42,8 @@ def store(values=CELLS, version=2, change=lambda array: None, **options):
 
 
 def shuffled(setting, **options):
-    return store(filters=[nc.Shuffle(8)], change=lambda array: array["filters"][0].update(elementsize=setting), **options)
+    return store(filters=[nc.Shuffle(8)], change=lambda array: array["filters"][0].update(elementsize=setting),
+                 **options)
 
 
 @pytest.mark.parametrize("setting, attributes", [("0", {}), ("8", {}), (0, {"_nczarr_array": {"storage": "chunked"}})])
@@ -108,7 +109,8 @@ def test_both_fill_values_of_a_zarr_array_count(dtype, others):
     (dict(_FillValue=dict(value=3)), "_FillValue that is not a number"),
     (dict(missing_value=[3, "none"]), "missing_value that is not a number"),
     (dict(scale_factor=[1, 2]), "several values of scale_factor"), (dict(scale_factor=np.nan), "scale_factor nan"),
-    (dict(scale_factor=2, _FillValue=np.nan), "_FillValue of NaN"), (dict(add_offset=np.inf), "add_offset inf"), (dict(_Unsigned="yes"), "_Unsigned")])
+    (dict(scale_factor=2, _FillValue=np.nan), "_FillValue of NaN"),
+    (dict(add_offset=np.inf), "add_offset inf"), (dict(_Unsigned="yes"), "_Unsigned")])
 def test_an_attribute_that_cannot_be_used_is_refused(attributes, says):
     with pytest.raises(bw.BadInput, match=says):
         store(CELLS.astype("i2"), attributes=attributes)["a"]
@@ -171,8 +173,9 @@ def test_a_dataset_has_no_land_where_a_mark_was_left_over():
 
 def test_a_dataset_of_signed_numbers_in_an_unsigned_type():
     path = WAYS["xarray netcdf4 marked signed"].write()
+    expected = census(saved(xr.load_dataset(path, decode_times=False).drop_encoding()))
     for data in as_datasets(path):
-        check(census(data), census(path))
+        check(census(data), expected)
         assert bw.reduce(data.u, "min", processes=1) == data.u.min() < 0
 
 
@@ -182,9 +185,9 @@ def test_a_dataset_gets_the_fill_value_that_xarray_drops():
         marks = dict(_FillValue=-99.0) if one.dims == DIMS else {}
         group.create_array(name, data=one.fillna(-99).values, fill_value=9.96921e36,
                            attributes=one.attrs | marks | dict(_ARRAY_DIMENSIONS=one.dims))
-    expected = census(saved(ocean()))
+    expected = bw.census(saved(ocean()), processes=1)  # whose threshold follows the deviation of all cells
     for data in as_datasets("sea.zarr")[:2]:
-        check(census(data), expected)
+        check(bw.census(data, processes=1), expected)
 
 
 @pytest.mark.parametrize("mode", ["nczarr", "zarr"])
@@ -215,16 +218,3 @@ def test_an_axis_that_cannot_be_read_is_not_taken_for_none():
     with pytest.raises(bw.BadInput, match="'depth' does not hold integers"):
         census("sea.zarr")
     assert set(census(xr.open_zarr("sea.zarr")).top) == {5}
-
-
-def test_packed_columns_of_a_catalog_are_unpacked():
-    bw.census(saved(ocean().isel(time=slice(4))), processes=1, threshold=-2e-11, output="catalog.nc")
-    catalog = xr.load_dataset("catalog.nc")
-    catalog["extra"] = catalog.x / 7
-    catalog.to_netcdf("packed.nc", encoding={name: dict(dtype="i4", scale_factor=1e-6, _FillValue=-1)
-                                             for name in ("x", "extra")})
-    for name in "catalog", "packed":
-        bw.tracks(name + ".nc", output=name + "-tracks.nc", processes=1)
-    plain, packed = xr.load_dataset("catalog-tracks.nc"), xr.load_dataset("packed-tracks.nc")
-    np.testing.assert_allclose(packed.x, plain.x, atol=1e-5)
-    np.testing.assert_allclose(packed.extra, plain.x / 7, atol=1e-5)

@@ -1,4 +1,4 @@
-"""The times that a file states give its dates and its gaps, in whatever way it states them; or the census says why not."""
+"""In whatever way a file states its times, they give its dates and its gaps, or the census says why not."""
 
 import re
 
@@ -39,16 +39,17 @@ def store(times, version=2, path="sea.zarr", **attrs):
     for name, one in ocean().isel(time=slice(len(times))).variables.items():
         values, own = (times, attrs) if name == "time" else (one.values, one.attrs)
         names = dict(dimension_names=one.dims) if version == 3 else {}
-        group.create_array(name, data=values, attributes=own | dict(_ARRAY_DIMENSIONS=one.dims), chunks=(1, *one.shape[1:]),
-                           **names, **({} if name == "time" else dict(fill_value=np.nan)))
+        group.create_array(name, data=values, attributes=own | dict(_ARRAY_DIMENSIONS=one.dims),
+                           chunks=(1, *one.shape[1:]), **names,
+                           **({} if name == "time" else dict(fill_value=np.nan)))
     return path
 
 
 @pytest.mark.parametrize("version", [2, 3])
 @pytest.mark.parametrize("dtype", ["M8[ns]", "M8[us]", "M8[10s]", ">M8[m]", "M8[W]", "M8[M]", ">M8[3M]", "M8[Y]"])
 def test_zarrs_own_dates(version, dtype):
-    steps = np.array([0, 1, 2, 3, 30]) * (1 if re.search("[WMY]]", dtype) else 60_000_000_000 if "ns" in dtype else 10 ** 6)
-    times = steps.astype(dtype)
+    step = 1 if re.search("[WMY]]", dtype) else 60 * 10 ** 9 if "ns" in dtype else 10 ** 6
+    times = (np.array([0, 1, 2, 3, 30]) * step).astype(dtype)
     catalog = census(store(times, version))
     assert list(pd.to_datetime(catalog.date.unique())) == list(pd.to_datetime(times.astype("M8[s]")))
     assert catalog.track.nunique() == 4
@@ -105,6 +106,8 @@ def test_a_calendar_that_xarray_overlooks_counts_in_a_dataset():
 def test_cdos_absolute_times_have_dates_and_gaps(times, attrs, last):
     catalog = census(write(times, **attrs))
     assert dates_in(catalog)[-1] == last and catalog.track.nunique() == 4
+    for u in bw.open("sea.nc", "u"), xr.load_dataset("sea.nc").u:
+        assert bw.label(u, above=-1, track="time", processes=1).track.nunique() == 2
 
 
 def test_dates_of_cftime_beside_an_axis_count():
@@ -131,7 +134,8 @@ def test_the_census_says_why_it_gives_no_dates(times, attrs, says, capfd):
     lambda text: store(DAYS.astype("f2"), units="days since 2020-01-01"),
     lambda text: ocean().assign_coords(time=text),
     lambda text: ocean().assign_coords(time=text).to_netcdf("sea.nc", format="NETCDF3_CLASSIC") or "sea.nc",
-    lambda text: [ocean().isel(time=i).assign_coords(time=text[i]).to_netcdf(f"{i}.nc") or f"{i}.nc" for i in range(5)]])
+    lambda text: [ocean().isel(time=i).assign_coords(time=text[i]).to_netcdf(f"{i}.nc") or f"{i}.nc"
+                  for i in range(5)]])
 def test_times_that_cannot_be_read_are_refused(source):
     source = source(DATES.astype(str))
     with pytest.raises(bw.BadInput, match="the times in 'time' .* cannot be checked.*ignore.dates"):

@@ -117,7 +117,7 @@ def add_command(command, path="sea.nc", back="nccopy -k nc4 {} back.nc", mode="n
         write, read_back, refusal, lambda path: remedy(path, write))
 
 
-for options in "-k classic", "-k 64-bit-offset", "-k cdf5", "-k nc7 -d 1", "-d 5 -s -c time/2,lat/7,lon/9", "-F u,4,32,8":
+for options in "-k nc3", "-k nc6", "-k cdf5", "-k nc7 -d 1", "-d 5 -s -c time/2,lat/7,lon/9", "-F u,4,32,8":
     add_command("nccopy " + options)
 for mode in "nczarr", "zarr":
     add_command("nccopy", "sea.zarr", mode=mode)
@@ -209,7 +209,8 @@ def add_zarr(name, version, refusal=None, time="f8", land=np.nan, **storage):
                 attrs["missing_value"] = land
             names = dict(attributes=attrs | dict(_ARRAY_DIMENSIONS=one.dims)) if version == 2 else dict(
                 attributes=attrs, dimension_names=one.dims)
-            group.create_array(name, data=values, **names, **(dict(fill_value=np.nan) | storage if one.ndim > 1 else {}))
+            own = dict(fill_value=np.nan) | storage if one.ndim > 1 else {}
+            group.create_array(name, data=values, **names, **own)
         return "sea.zarr"
 
     def read_back(path):

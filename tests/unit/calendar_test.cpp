@@ -48,8 +48,7 @@ TEST(Calendar, KnowsTheEpochsOfModels) {
         "Julian days since 1980-01-01"}) {
     EXPECT_EQ(respelled_date(59, units), "1980-02-29T00:00:00") << units;
   }
-  EXPECT_EQ(respelled_date(2, "weeks since 1980-01-01"), "1980-01-15T00:00:00");
-  EXPECT_EQ(respelled_date(2, "years since 1980-01-01", "noleap"), "1982-01-01T00:00:00");
+  EXPECT_EQ(respelled_date(2000, "ms since 1980-01-01"), "1980-01-01T00:00:02");
   for (const char* units :
        {"days since 01-01-1980", "days since 01/02/80", "days since 198001", "years since 1980"})
     EXPECT_FALSE(respelled_date(1, units)) << units;

@@ -26,15 +26,7 @@ class ArraysTable final : public io::StoredTable {
         io::refuse(path, fmt::format("is not a table, since '{}' is no column of it", array.name));
       }
       rows = array.shape[0];
-      // Integers that are packed stand for real numbers, and must not be read as they are stored.
-      const bool is_packed =
-          array.number_or("scale_factor", 1) != 1 || array.number_or("add_offset", 0) != 0;
-      const DataType type = array.is_marked_unsigned()
-                                ? static_cast<DataType>(static_cast<int>(array.type) + 1)
-                                : array.type;
-      columns.push_back({array.name,
-                         is_packed && type > DataType::float64 ? DataType::float64 : type,
-                         {array.attributes}});
+      columns.push_back({array.name, array.type, {array.attributes}});
     }
     if (columns.empty()) io::refuse(path, "is not a table, since it has no variables");
   }

@@ -50,7 +50,8 @@ def _is_coordinate(name: Any, variable: Any) -> bool:
 def _holds_dates(variable: Any) -> bool:
     is_cftime = variable.dtype.kind == "O" and variable.ndim < 2 and variable.size and hasattr(
         variable.values.flat[0], "calendar")
-    return variable.dtype.kind == "M" or is_cftime or " since " in str((variable.encoding | variable.attrs).get("units"))
+    units = str((variable.encoding | variable.attrs).get("units"))
+    return variable.dtype.kind == "M" or is_cftime or " since " in units
 
 
 def is_longitude(name: Any, variable: Any) -> bool:

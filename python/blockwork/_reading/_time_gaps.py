@@ -29,17 +29,17 @@ def _gaps_of(field: Any, dim: Hashable) -> list[int] | None:
         return _engine.gaps_along(field._raw, field.dims.index(str(dim)))
     if not hasattr(field, "coords"):
         numbers = stored_labels(field, str(dim))
-        return None if numbers is None else _engine.gaps_in_time(numbers.tolist(), "")
+        return None if numbers is None else _engine.gaps_in_time(numbers.tolist(), "", "")
     # Dates go before a bare index, also under another name.
     along = sorted((one for one in field.coords.values() if one.dims == (dim,)), key=lambda one: one.name != dim)
     for coordinate in along:
         if (seconds := _seconds(coordinate.values)) is not None:
-            return _engine.gaps_in_time(seconds.tolist(), "s")
+            return _engine.gaps_in_time(seconds.tolist(), "s", "")
     undecoded = [one for one in along if " since " in str(one.attrs.get("units"))]
     for coordinate in undecoded + [one for one in along if one.name == dim]:
         if coordinate.dtype.kind in "fiu":
-            units = str(coordinate.attrs.get("units", ""))
-            return _engine.gaps_in_time(coordinate.values.astype(float).tolist(), units)
+            units, calendar = (str(coordinate.attrs.get(key, "")) for key in ("units", "calendar"))
+            return _engine.gaps_in_time(coordinate.values.astype(float).tolist(), units, calendar)
     return None
 
 
