@@ -18,7 +18,7 @@ A cell of the sea may not flow faster than 500 m/s, or stand over 500 m from 0. 
 Only the last was built, and it replaces the check for NetCDF's default fill. Packed integers that cannot reach the bound are not noted at all.
 The second reading decides by the mask, the other velocity and the position whether the cell is sea. So the one ordinary input that pays is land which holds a huge unmarked value under a `--mask`.
 
-`--land-is-marked` lifts the bounds only up to 1e30. From there on W overflows on any grid, and its cells would become undefined in silence, with a finite sigma. Below that, a sigma that is not finite is refused by itself.
+`--land-is-marked` lifts the bounds, and a sigma that is not finite is still refused. From 1e30 on, W overflows on any grid, and its cells become undefined, which can leave sigma finite. So such a value counts as such a sigma.
 The geostrophic speed from a height has no bound: one that is within 500 m is taken at its word.
 
 ## What "no sea" means

@@ -189,7 +189,9 @@ void check_names_no_lost_maps(const FileVariable& field, const CoordinatePair& a
     if (!angle) continue;
     is_named[*angle == Angle::longitude ? 0 : 1] = true;
     if (!loss.empty() || named_map(field, *angle, dataset)) continue;
-    if (found.empty() && !is_other_name_of_axis(name, axes)) {
+    // A grid that is bent shows it in its latitudes, so those alone can confirm the axes.
+    if (found.empty() && !is_other_name_of_axis(name, axes) &&
+        (axes.x.metres() || !named_map(field, Angle::latitude, dataset))) {
       loss = fmt::format("'{}' as a coordinate, but no file has it", name);
     } else if (!found.empty() && found[0].rank() >= 2) {
       loss = fmt::format("{} as a coordinate, but that is no map of its {} by {} cells in degrees",

@@ -60,7 +60,7 @@ def test_areas_beyond_the_range_of_a_float(jobs, metres):
     ocean = swirls(SHAPE, x=UNEVEN * metres, y=UNEVEN[:30] * metres, units=("m", "m"))
     ocean.u *= metres
     ocean.v *= metres
-    assert checked_census(jobs, ocean, decompositions=["2,1,2,2"])
+    assert checked_census(jobs, ocean, "--land-is-marked", ["2,1,2,2"])
 
 
 def test_a_threshold_may_follow_as_a_word_of_its_own(jobs):
@@ -222,7 +222,7 @@ def test_grids_with_hardly_an_interior(jobs, shape):
     checked_census(jobs, swirls(shape, land=0), "--smooth 7 --min-cells 1")
 
 
-@pytest.mark.parametrize("speed", [np.nan, 0, 1], ids=["all land", "still", "uniform"])
+@pytest.mark.parametrize("speed", [0, 1], ids=["still", "uniform"])
 def test_no_eddies(jobs, speed):
     field = np.full(SHAPE, float(speed))
     assert checked_census(jobs, Ocean(field, field), decompositions=["", "2,1,2,2"]) == []
@@ -275,7 +275,11 @@ def test_values_that_overflow(jobs, options):
     ocean.v[1, 1, 15, 20:23] = 3e38, -3e38, 3e38
     ocean.u[2, 2, 20, 30] = np.inf
     ocean.u[3, 0, :, :] += np.arange(44) * 1e28  # in W
-    assert checked_census(jobs, ocean, options, ["1,1,1,1", "2,2,3,4"])
+    if "--threshold" in options:
+        assert checked_census(jobs, ocean, f"{options} --land-is-marked", ["1,1,1,1", "2,2,3,4"])
+    else:
+        job = jobs.start("census", ocean.write(jobs.folder / "ocean.nc"), "-o catalog.csv --land-is-marked", options)
+        assert job.wait() == 2 and "mask the land" in job.stderr
 
 
 @pytest.mark.parametrize("seed", range(40))

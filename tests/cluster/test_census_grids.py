@@ -171,6 +171,8 @@ def test_nominal_axes_give_way_to_the_coordinates_that_u_names(jobs):
     with netCDF4.Dataset(path, "a") as file:
         file["true_lon"].units = "none"
     job = jobs.start("census", path, "-o catalog.csv", LAYOUT)
+    assert job.wait() == 2 and "give --x x --y y" in job.stderr
+    job = jobs.start("census", path, "-o catalog.csv --x x --y y", LAYOUT)
     assert job.wait() == 0 and "(x and y, which are ONLY NOMINAL" in job.stderr
 
 

@@ -58,7 +58,7 @@ Stages Stages::choose(const bw::Coords& cells, const bw::Coords& blocks, std::in
   return {.ghost_width = width, .early_swaps = smooth / width, .single = smooth < width};
 }
 
-Batch::Batch(Source& source, const bw::Box& box, bool zero_is_land, Survey& survey)
+Batch::Batch(Source& source, const bw::Box& box, const Criteria& criteria, Survey& survey)
     : levels_(box.shape()[depth_axis]), box_(box) {
   box_.lower[time_axis] = box_.lower[depth_axis] = 0;
   box_.upper[time_axis] = 1;
@@ -71,10 +71,11 @@ Batch::Batch(Source& source, const bw::Box& box, bool zero_is_land, Survey& surv
   for (std::int64_t t = box.lower[time_axis]; t < box.upper[time_axis]; ++t) {
     const std::unique_ptr<Reader> reader = source.open(box, t);
     for (std::int64_t k = box.lower[depth_axis]; k < box.upper[depth_axis]; ++k) {
-      unpack_rect(*reader, k, rect, zero_is_land, {&values_[0][filled], &values_[1][filled]});
+      unpack_rect(*reader, k, rect, criteria.zero_is_land,
+                  {&values_[0][filled], &values_[1][filled]});
       filled += rect.cells();
     }
-    for (const std::int64_t unwritten : reader->look_for_lost_land(survey)) {
+    for (const std::int64_t unwritten : reader->look_for_lost_land(survey, !criteria.threshold)) {
       for (std::vector<float>& values : values_)
         std::fill_n(&values[filled - (levels_ - unwritten) * rect.cells()], rect.cells(),
                     undefined);

@@ -27,7 +27,7 @@ class Batch {
  public:
   Batch() = default;
   // `box` may be empty. Adds to `survey`, as Reader::look_for_lost_land does.
-  Batch(Source& source, const bw::Box& box, bool zero_is_land, Survey& survey);
+  Batch(Source& source, const bw::Box& box, const Criteria& criteria, Survey& survey);
 
   void send(const GhostRoutes& routes, const bw::Block& block,
             bw::Outbox<GhostMessage>& outbox) const;

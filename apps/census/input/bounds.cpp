@@ -10,8 +10,7 @@ namespace {
 
 constexpr double sea_bound = 500;           // metres, or metres per second
 constexpr float default_fill = 0x1.ep122F;  // NetCDF's
-// From here on W overflows on any grid. Such cells would drop out in silence, so no option lifts
-// it.
+// From here on W overflows on any grid. Such cells would become undefined, and drop out of sigma.
 constexpr float least_fill = 1e30F;
 
 // The values of both fields at one point, in their own units. With heights, the second is 0.
@@ -87,7 +86,8 @@ std::string reason_and_remedy(const ModelGrid& model, const Point& point, std::s
 // The values that some cells are made from.
 class Band {
  public:
-  Band(const StoredLevel& stored, const Rect& cells) : model_(stored.model) {
+  Band(const StoredLevel& stored, const Rect& cells, bool needs_sigma)
+      : model_(stored.model), admits_overflow_(model_.land_is_marked && !needs_sigma) {
     for (std::size_t field = 0; field < model_.fields.size(); ++field)
       values_[field] =
           stored.values(field, Rect::of(model_.cells_read(field, stored.box_of(cells))));
@@ -96,7 +96,9 @@ class Band {
   // A point of the cell that passes the bound, unless a missing value makes the cell land.
   std::optional<Point> excess_at(std::int64_t j, std::int64_t i) const {
     const auto passes = [this](const Point& point) {
-      return std::isfinite(point[0]) && std::isfinite(point[1]) && !is_within_bound(model_, point);
+      if (!std::isfinite(point[0]) || !std::isfinite(point[1])) return false;
+      return admits_overflow_ ? std::ranges::count(point, default_fill) > 0
+                              : !is_within_bound(model_, point);
     };
     const auto& [u, v] = values_;
     if (model_.stagger == bw::Stagger::none) {
@@ -118,6 +120,7 @@ class Band {
 
  private:
   const ModelGrid& model_;
+  bool admits_overflow_;
   Components<bw::Array<float>> values_;
 };
 
@@ -128,10 +131,10 @@ bool is_within_bound(const ModelGrid& model, const Components<float>& greatest) 
          (model.land_is_marked || magnitude_of(model, greatest) <= sea_bound);
 }
 
-bool check_bound(const StoredLevel& stored, const Rect& cells) {
+bool check_bound(const StoredLevel& stored, const Rect& cells, bool needs_sigma) {
   const std::optional<bw::CurvilinearGrid>& grid = stored.model.axes.curvilinear;
   const auto is_unwritten = [&](const Rect& rect) {
-    const Band band(stored, rect);
+    const Band band(stored, rect, needs_sigma);
     const bw::Array<double> mask = stored.mask(rect);
     const auto metrics = grid ? std::optional(grid->metrics(rect.box())) : std::nullopt;
     for (std::int64_t j = rect.first_row; j < rect.first_row + rect.rows; ++j) {

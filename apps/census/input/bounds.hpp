@@ -12,9 +12,10 @@ namespace census {
 bool is_within_bound(const ModelGrid& model, const Components<float>& greatest);
 
 // Throws BadInput if one of the cells is sea and passes the bound, or takes in a face that does.
+// --land-is-marked admits all but NetCDF's default fill, and a value that would overflow a sigma.
 // Returns false, and refuses nothing, if the whole level holds only NetCDF's default fill and
 // missing values, as a record does that was never written.
-bool check_bound(const StoredLevel& stored, const Rect& cells);
+bool check_bound(const StoredLevel& stored, const Rect& cells, bool needs_sigma);
 
 // As in "level 0 of snapshot 3 (2019-02-23T00:00:00)", with the indices that the files have.
 std::string name_of_level(const Axes& axes, std::int64_t snapshot, std::int64_t level);

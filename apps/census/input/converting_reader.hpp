@@ -13,8 +13,8 @@ class ConvertingReader : public Reader {
   Rect reach(const Rect& /*own*/) const final { return reach_; }
   bool make_row(std::int64_t level, std::int64_t row, float* u, float* v) final;
   Components<Plane> read(std::int64_t level, const Rect& rect) final;
-  std::vector<std::int64_t> look_for_lost_land(Survey& survey) const final {
-    return watch_.check(survey);
+  std::vector<std::int64_t> look_for_lost_land(Survey& survey, bool needs_sigma) const final {
+    return watch_.check(survey, needs_sigma);
   }
 
  protected:

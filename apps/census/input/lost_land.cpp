@@ -174,7 +174,7 @@ LostLandWatch::LostLandWatch(const ModelGrid& model, const bw::Box& cells, std::
   }
 }
 
-std::vector<std::int64_t> LostLandWatch::check(Survey& survey) const {
+std::vector<std::int64_t> LostLandWatch::check(Survey& survey, bool needs_sigma) const {
   std::vector<std::int64_t> unwritten;
   for (std::int64_t k = 0; k < cells_.shape()[depth_axis]; ++k) {
     const StoredLevel stored(model_, cells_.lower[time_axis], cells_.lower[depth_axis] + k);
@@ -183,7 +183,7 @@ std::vector<std::int64_t> LostLandWatch::check(Survey& survey) const {
       if (ranges_[c].empty()) continue;
       greatest[c] = std::max({ranges_[c][k].all.height(0), ranges_[c][k].all.height(1), 0.0F});
     }
-    if (!is_within_bound(model_, greatest) && !check_bound(stored, Rect::of(cells_))) {
+    if (!is_within_bound(model_, greatest) && !check_bound(stored, Rect::of(cells_), needs_sigma)) {
       unwritten.push_back(k);
       continue;
     }

@@ -22,7 +22,7 @@ class LostLandWatch {
   // Call this once all of ModelGrid::cells_read has been noted. It is Reader::look_for_lost_land.
   // Packed land and a want of sea show only in the whole input, so it adds to `survey` for the
   // calls below.
-  std::vector<std::int64_t> check(Survey& survey) const;
+  std::vector<std::int64_t> check(Survey& survey, bool needs_sigma) const;
 
  private:
   void add_to(Survey& survey, const StoredLevel& stored, std::size_t field,

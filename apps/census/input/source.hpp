@@ -134,7 +134,10 @@ class Reader {
   // Throws BadInput for land that has become a number: see lost_land.hpp. Call it once every cell
   // of the box has been read, and before the box is released. Returns the levels that were never
   // written, counted from the box's first. Their cells must be taken for land.
-  virtual std::vector<std::int64_t> look_for_lost_land(Survey& /*survey*/) const { return {}; }
+  virtual std::vector<std::int64_t> look_for_lost_land(Survey& /*survey*/,
+                                                       bool /*needs_sigma*/) const {
+    return {};
+  }
 };
 
 // A variable of --measure, which measured.hpp reads.

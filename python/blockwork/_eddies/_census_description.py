@@ -131,6 +131,8 @@ class Description:
                           if kept is not variables[name] and _is_coordinate(name, kept)}
         self._others |= dates_beside_axes(dataset, self._fields)
         self._place(self._others, must_tell_stagger=not (options.get("stagger") or options.get("ssh")))
+        for name in self._fields:
+            self._name_new_maps(name)
 
     def _without_repeats(self, name: str, variable: Any) -> Any:
         """`open_mfdataset` repeats coordinates and masks along time. The census would take the first file's."""
@@ -174,13 +176,39 @@ class Description:
     def are_together(self, u: str, v: str) -> bool:
         return any(u in variables and v in variables for variables in self._files.values())
 
+    def _maps_of(self, field: str) -> dict[str, Any]:
+        """The longitudes and latitudes among its coordinates in the Dataset, other than its axes."""
+        return {name: one for name, one in self._others.items() if name in self._dataset[field].coords
+                and one.dims not in ((), (name,)) and is_longitude_or_latitude(name, one)}
+
+    def _set_names(self, field: str, names: Collection[str]) -> None:
+        variables = next(file for file in self._files.values() if field in file)
+        variables[field] = variables[field].copy(deep=False)
+        variables[field].attrs["coordinates"] = " ".join(map(str, names))
+
+    def _name_new_maps(self, field: str) -> None:
+        """A computed field has forgotten the names of its maps, and no field names those that the script gave it."""
+        variable, maps = self._dataset.variables[field], self._maps_of(field)
+        named, source = _named_coordinates(variable), variable.encoding.get("source")
+        if maps and maps.keys().isdisjoint(named) and (
+                source is None or any(one.encoding.get("source") != source for one in maps.values())):
+            self._set_names(field, [*(name for name in named if name in self._dataset.variables), *maps])
+
+    def _lost_names(self, field: str) -> list[str]:
+        """The coordinates that it names and the Dataset lacks, but for axes of its file that were only renamed."""
+        variable = self._dataset.variables[field]
+        lost = [name for name in _named_coordinates(variable) if name not in self._dataset.variables]
+        if lost and (source := variable.encoding.get("source")):
+            with contextlib.suppress(OSError, ValueError), open_file(source, decode_times=False) as file:
+                return [name for name in lost if name not in file.variables or file.variables[name].ndim > 1]
+        return lost
+
     def name_coordinates(self) -> None:
-        """Makes each field name the coordinates that it has in the Dataset, from whatever file."""
-        for variables in self._files.values():
-            for name in variables.keys() & self._fields:
-                variables[name] = variables[name].copy(deep=False)
-                variables[name].attrs["coordinates"] = " ".join(
-                    str(other) for other in self._dataset[name].coords if other in self._others)
+        """Makes each field name the coordinates that it has in the Dataset, from whatever file. Maps that nothing has
+        replaced stay named, so that the census does not take the 1-D axes for true ones."""
+        for name in self._fields:
+            own = [other for other in self._dataset[name].coords if other in self._others]
+            self._set_names(name, own if self._maps_of(name) else own + self._lost_names(name))
 
     def add_cells(self, time_axes: Mapping[str, str]) -> None:
         """`time_axes` has that of u and that of v, if xarray may have padded their snapshots."""
@@ -260,6 +288,10 @@ class Description:
         job._other_inputs.append(self._dataset)  # no output may replace its files
         job._identity += [repr([self._about_files(), *([header for header, _ in file] for file in files)]), digest_of(
             [cells.source for file in files for _, cells in file if isinstance(cells, InMemory)])]
+
+
+def _named_coordinates(field: Any) -> list[str]:
+    return str((field.encoding | field.attrs).get("coordinates") or "").split()
 
 
 def _zero() -> Any:

@@ -216,6 +216,10 @@ def _is_turned(ours: np.ndarray, theirs: np.ndarray) -> bool:
     return handedness(ours) * handedness(theirs) < 0
 
 
+def _is_length(coordinate: Any) -> bool:
+    return bool(re.fullmatch("k?m|(kilo)?met.*", str(coordinate.attrs.get("units")).lower()))
+
+
 def _refuse_other_directions(dataset: Any, u: Any, model: Any) -> None:
     """A model's u points toward rising columns of its file, and v toward rising rows."""
     def points(source: Any) -> np.ndarray:
@@ -230,6 +234,9 @@ def _refuse_other_directions(dataset: Any, u: Any, model: Any) -> None:
     is_transposed = u.dims.index(cells[0]) > u.dims.index(model.dimensions(0)[-1])  # by the census, as x was first
     if dataset.variables[names[0]].ndim < 2 or min((ours := points(dataset)).shape) < 2:
         return
+    axes = [dataset.variables[axis] for axis in u.dims[-2:] if axis in dataset.variables]
+    if not _is_length(dataset.variables[names[0]]) and len(axes) == 2 and all(map(_is_length, axes)):
+        return  # on a projection, they point toward rising x and y in any order
     for path, file in _sources(dataset, names[0]):
         if not all(name in file.variables and file.variables[name].ndim >= 2 for name in names):
             continue
@@ -415,7 +422,7 @@ def _refuse_lost_maps(dataset: Any, u: Any, model: Any) -> None:
     if is_stale and len(longitudes) > 1 and x in longitudes and x not in _KNOWN_LONGITUDES:
         raise BadInput(f"{u.name} no longer says which of {longitudes} is its longitude: give x= and y=")
     axis = dataset.variables[y]
-    if axis.ndim > 1 or not longitudes or re.fullmatch("k?m|(kilo)?met.*", str(axis.attrs.get("units")).lower()):
+    if axis.ndim > 1 or not longitudes or _is_length(axis):
         return
     for name in sorted(maps.keys() - longitudes):  # as `has_nominal_axes` in libs/grids/file_variable.cpp
         for row in 0, -1:
