@@ -1,6 +1,8 @@
 """The longitudes and latitudes that a field names say where its cells are, whatever its 1-D axes do."""
 
+import glob
 import sys
+from unittest import mock
 
 import numpy as np
 import pytest
@@ -20,19 +22,20 @@ def census(source, **options):
     return bw.census(source, **dict(processes=1, threshold=-2e-11, land_is_marked=True) | options)
 
 
-@pytest.fixture
-def checked(monkeypatch):
-    """The catalog of some files, which the reference must confirm."""
-    def run(*files, **options):
-        paths = [f"{number}.nc" for number in range(len(files))]
-        for file, path in zip(files, paths):
-            file.to_netcdf(path)
-        catalog = census(paths, output="eddies.csv", **options)
-        monkeypatch.setattr(sys, "argv", ["census_grids.py", *paths, "--check=eddies.csv", "--threshold=-2e-11",
-                                          *(f"--{key}={value}" for key, value in options.items())])
+def checked(*files, **options):
+    """The catalog of some files, which the reference must confirm. The first that a test writes is 0.nc."""
+    paths = [f"{len(glob.glob('*.nc')) + number}.nc" for number in range(len(files))]
+    for file, path in zip(files, paths):
+        file.to_netcdf(path)
+    catalog = census(paths, output="eddies.csv", **options)
+    with mock.patch.object(sys, "argv", ["census_grids.py", *paths, "--check=eddies.csv", "--threshold=-2e-11",
+                                         *(f"--{key}={value}" for key, value in options.items())]):
         census_grids.main()
-        return catalog
-    return run
+    return catalog
+
+
+def with_attributes(data, **attributes):
+    return data.assign({name: one.assign_attrs(attributes) for name, one in data.items()})
 
 
 def arctic(is_eastward=False):
@@ -62,7 +65,7 @@ FORMS = {"as it is": lambda one: one, "y falls": lambda one: one.isel(Y=slice(No
 
 @pytest.mark.parametrize("form", FORMS)
 @pytest.mark.parametrize("is_eastward", [False, True])
-def test_a_projection_has_true_areas_and_polarity(checked, form, is_eastward):
+def test_a_projection_has_true_areas_and_polarity(form, is_eastward):
     data = FORMS[form](arctic(is_eastward))
     check_is_the_arctic_cyclone(checked(data))
     check_is_the_arctic_cyclone(census(data))
@@ -70,9 +73,9 @@ def test_a_projection_has_true_areas_and_polarity(checked, form, is_eastward):
         check_is_the_arctic_cyclone(census(opened * 1))
 
 
-def test_also_with_its_maps_in_a_grid_file_or_unnamed_beside_a_grid_mapping(checked):
+def test_also_with_its_maps_in_a_grid_file_or_unnamed_beside_a_grid_mapping():
     data = arctic().reset_coords()
-    fields = data[["u", "v"]].map(lambda one: one.assign_attrs(coordinates="lon lat"))
+    fields = with_attributes(data[["u", "v"]], coordinates="lon lat")
     check_is_the_arctic_cyclone(checked(fields, data[["lon", "lat"]].drop_vars(["X", "Y"]).rename(X="i", Y="j")))
     with pytest.raises(bw.BadInput, match="names 'lon' as a coordinate, but no file has it"):
         census("0.nc")
@@ -88,7 +91,7 @@ def test_a_projection_whose_axes_both_fall_is_refused():
     check_is_the_arctic_cyclone(census(data.sortby("X")))
 
 
-def test_a_cylindrical_projection_may_name_1_d_angles(checked):
+def test_a_cylindrical_projection_may_name_1_d_angles():
     data = nominal(LON + 0 * LAT[:, None], LAT[:, None] + 0 * LON).drop_vars(["geolon_c", "geolat_c"])
     projected = data.assign_coords(lon=data.xu.variable.to_base_variable(), lat=data.yu.variable.to_base_variable(),
                                    xu=("xu", LON * 111, {"units": "km"}), yu=("yu", LAT * 130, {"units": "km"}))
@@ -111,7 +114,7 @@ def shifted():
 def apart(data):
     """The fields, and a grid file with other names for their axes."""
     data = data.reset_coords()
-    return (data[["u", "v"]].map(lambda one: one.assign_attrs(coordinates="geolon_c geolat_c")),
+    return (with_attributes(data[["u", "v"]], coordinates="geolon_c geolat_c"),
             data[["geolon_c", "geolat_c"]].drop_vars(["xu", "yu"]).rename(xu="grid_x", yu="grid_y"))
 
 
@@ -122,13 +125,13 @@ def in_radians(data):
 @pytest.mark.parametrize("files_of", [lambda data: [data], apart, lambda data: [in_radians(data)],
                                       lambda data: [apart(data)[0], apart(data)[1].transpose("grid_x", "grid_y")]],
                          ids=["in one file", "apart", "in radians", "apart and transposed"])
-def test_maps_that_put_the_cells_elsewhere_are_used(checked, files_of):
+def test_maps_that_put_the_cells_elsewhere_are_used(files_of):
     files = files_of(shifted())
     assert checked(*files).x.tolist() == pytest.approx([118], abs=0.1)
     assert census(xr.merge(files)).x.tolist() == pytest.approx([118], abs=0.1)
 
 
-def test_so_are_those_of_a_height_and_of_a_computed_field(checked):
+def test_so_are_those_of_a_height_and_of_a_computed_field():
     fields, grid = apart(shifted())
     height = fields.u.copy(data=-np.exp(-(grid.geolon_c.values - 118) ** 2 - (grid.geolat_c.values - 35) ** 2))
     height.attrs = {"units": "m", "coordinates": "geolon_c, geolat_c"}
@@ -151,17 +154,19 @@ def test_every_cell_of_the_maps_is_compared_with_the_axes():
     (lambda grid: [], "names 'geolon_c' as a coordinate, but no file has it"),
     (lambda grid: [grid[["geolon_c"]]], "names 'geolat_c' as a coordinate, but no file has it"),
     (lambda grid: [grid.isel(grid_x=slice(2, None))], "that is no map of its 39 by 40 cells"),
-    (lambda grid: [grid.map(lambda one: one.assign_attrs(units="furlongs"))], "no map of its 39 by 40 cells in degrees")])
-def test_maps_that_are_named_but_not_to_be_had_are_refused(checked, grid_of, said):
+    (lambda grid: [with_attributes(grid, units="furlongs")], "no map of its 39 by 40 cells in degrees")])
+def test_maps_that_are_named_but_not_to_be_had_are_refused(grid_of, said):
     fields, grid = apart(shifted())
     with pytest.raises(bw.BadInput, match=said + '.* give x="xu", y="yu"'):
         checked(fields, *grid_of(grid))
-    with xr.open_dataset("0.nc") as opened, pytest.raises(bw.BadInput, match="no file has it"):
-        census(opened)
+    with xr.open_dataset("0.nc") as opened:
+        for data in opened, opened * 1:
+            with pytest.raises(bw.BadInput, match="no file has it"):
+                census(data)
     assert checked(fields, x="xu", y="yu").x.tolist() == pytest.approx([38], abs=0.1)
 
 
-def test_square_maps_on_other_axes_may_be_in_either_order(checked):
+def test_square_maps_on_other_axes_may_be_in_either_order():
     files = [one.rename(grid_x="a", grid_y="b") if "grid_x" in one.dims else one
              for one in apart(shifted().isel(xu=slice(1, None)))]
     with pytest.raises(bw.BadInput, match='if they are in the same order, give x="geolon_c", y="geolat_c"'):
@@ -169,12 +174,13 @@ def test_square_maps_on_other_axes_may_be_in_either_order(checked):
     assert checked(*files, x="geolon_c", y="geolat_c").x.tolist() == pytest.approx([118], abs=0.1)
 
 
-def test_old_names_of_the_axes_themselves_are_no_lost_maps(checked):
+def test_old_names_of_the_axes_themselves_are_no_lost_maps():
     data = apart(nominal(*np.meshgrid(LON, LAT)))[0].rename(xu="longitude", yu="latitude")
-    expected = checked(data.map(lambda one: one.assign_attrs(coordinates="lon lat")))
-    assert checked(data.map(lambda one: one.assign_attrs(coordinates="longitude latitude"))).equals(expected)
-    with xr.open_dataset("0.nc") as opened:
-        assert census(opened.rename(longitude="x", latitude="y")).equals(expected)
+    expected = checked(with_attributes(data, coordinates="lon lat"))
+    assert checked(with_attributes(data, coordinates="longitude latitude")).equals(expected)
+    for path in "0.nc", "1.nc":
+        with xr.open_dataset(path) as opened:
+            assert census(opened.rename(longitude="x", latitude="y")).equals(expected)
 
 
 def test_a_swath_with_a_time_for_each_line():
@@ -183,7 +189,7 @@ def test_a_swath_with_a_time_for_each_line():
     assert census("pass.nc").equals(census(data))
 
 
-def test_a_channel_has_a_face_more_only_between_its_walls(checked):
+def test_a_channel_has_a_face_more_only_between_its_walls():
     def channel(y_faces):
         metres = {"units": "m"}
         return xr.Dataset({"u": (("yc", "xf"), cyclone(LON - 0.125, LAT[:, None])[0], SPEED),

@@ -78,7 +78,7 @@ def test_a_selection_is_judged_by_its_own_cells_and_they_are_named_as_in_the_fil
     data.u[2, 1, 30, 31] = 1e4
     assert census(saved(data), select="y=30:37").equals(census(sea(), select="y=30:37"))
     with pytest.raises(bw.BadInput, match="level 1 of snapshot 2 .* row 30 and column 31"):
-        census("sea.nc", select="time=2020-01-02:,depth=9,y=33:,x=37:")
+        census("sea.nc", select="time=2020-01-02:,depth=9,y=33:,x=37:44")
 
 
 def test_any_value_may_lie_on_land():

@@ -31,6 +31,7 @@ from ._padded_snapshots import PaddedSnapshots
 # The names that the census looks for by itself: see docs/spec/grids.md.
 VELOCITIES = re.compile("[uv](|o|oce)|vozocrtx|vomecrty|[UV](|VEL)")
 _COORDINATES = re.compile("(?i:.*(lon|lat).*)|[xy]_rho|glamt|gphit|XC|YC")
+_PLAIN_NAMES = {"lon", "lat", "longitude", "latitude"}
 
 
 def _units(variable: Any) -> str:
@@ -193,15 +194,23 @@ class Description:
         if maps and maps.keys().isdisjoint(named) and (
                 source is None or any(one.encoding.get("source") != source for one in maps.values())):
             self._set_names(field, [*(name for name in named if name in self._dataset.variables), *maps])
+        elif not (maps or named or source) and (lost := self._lost_names(field)):
+            self._set_names(field, lost)
 
     def _lost_names(self, field: str) -> list[str]:
-        """The coordinates that it names and the Dataset lacks, but for axes of its file that were only renamed."""
-        variable = self._dataset.variables[field]
-        lost = [name for name in _named_coordinates(variable) if name not in self._dataset.variables]
-        if lost and (source := variable.encoding.get("source")):
+        """The coordinates that it names, or named in the file of its axes, and that the Dataset lacks. Those that stood
+        for the axes themselves were only renamed."""
+        variables = self._dataset.variables
+        variable, named = variables[field], _named_coordinates(variables[field])
+        owners = [variable, *(variables[axis] for axis in variable.dims[-2:] if axis in variables)]
+        if source := next(filter(None, (one.encoding.get("source") for one in owners)), None):
             with contextlib.suppress(OSError, ValueError), open_file(source, decode_times=False) as file:
-                return [name for name in lost if name not in file.variables or file.variables[name].ndim > 1]
-        return lost
+                if not named and field in file.variables and file.variables[field].dims[-2:] == variable.dims[-2:]:
+                    named = _named_coordinates(file.variables[field])
+                lines = {name for name, one in file.variables.items() if one.ndim < 2}
+                named = [name for name in named if name not in lines and not (
+                    name in _PLAIN_NAMES and name not in file.variables and lines & _PLAIN_NAMES)]
+        return [name for name in named if name not in variables]
 
     def name_coordinates(self) -> None:
         """Makes each field name the coordinates that it has in the Dataset, from whatever file. Maps that nothing has
