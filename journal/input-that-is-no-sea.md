@@ -34,3 +34,12 @@ An append reads only the end of its record, so it is not asked unless it begins 
 Our first rule missed the commonest inverted mask. Land that needs a mask mostly holds 0, so the inverted one leaves a sea at rest. That is refused if the fields have three values or more, which land and a sea at rest cannot make.
 A rule of "any value but 0" would have refused a flat sea of 0.5 m beside land of 0.
 An inverted mask can still pass if it leaves some moving cells, as a mask of tracer cells may on a B-grid's coast.
+
+## What it costs
+Processor time of a census of 8 x 4 x 1000 x 2000 cells in one process, on a busy machine. Each is the median of seven runs, which alternated between the two builds.
+
+| input | before | after |
+| --- | --- | --- |
+| float32 with NetCDF's default fill, whose range was not noted before | 0.23 s | 0.23 s |
+| packed int32, likewise | 0.23 s | 0.24 s |
+| float32 with land of -9999 under a `--mask`, so that the levels are read again | 0.34 s | 0.71 s |
