@@ -351,10 +351,10 @@ void check_one_longitude(const FileVariable& field, const FileVariable& chosen,
                          const Dataset& dataset, bool is_height) {
   // POP, CICE and MOM5 say in a map's name whose points it has.
   const std::string name = lowered(chosen.name());
-  if (is_height ? name.starts_with("tlon") || name.ends_with("_t")
-                : name.starts_with("ulon") || name.ends_with("_u") || name == "geolon_c") {
-    return;
-  }
+  const bool is_of_tracers = name.starts_with("tlon") || name.ends_with("_t");
+  const bool is_of_velocities =
+      name.starts_with("ulon") || name.ends_with("_u") || name == "geolon_c";
+  if (is_height ? is_of_tracers : is_of_velocities) return;
   const auto middle_row = [&](const FileVariable& map) {
     const std::int64_t row = field.rows() / 2;
     return as_map(map).sample<double>({{row, 0}, {row + 1, field.columns()}});
@@ -364,6 +364,13 @@ void check_one_longitude(const FileVariable& field, const FileVariable& chosen,
   };
   for (const std::string& other : field.named_coordinates()) {
     const std::vector<FileVariable> found = variables_named(dataset, other);
+    if (found.empty() && (is_of_tracers || is_of_velocities) &&
+        angle_by_name(other) == Angle::longitude) {
+      field.refuse(fmt::format(
+          "'{}' names '{}' as its longitude, but no file has it, and '{}' is that of other points; "
+          "add the grid file that has it, or give --x and --y",
+          field.name(), other, chosen.name()));
+    }
     if (other == chosen.name() || found.empty()) continue;
     const FileVariable map = ordered_like(found[0], field.dimension(-2), field.dimension(-1));
     if (!is_map_of(map, field) || !is_angle(map, Angle::longitude)) continue;

@@ -113,16 +113,6 @@ bool lie_elsewhere(const Coordinates2D& maps, const Coordinates2D& axes) {
   return false;
 }
 
-// For a variable that no file has, or whose units are not known.
-std::optional<Angle> angle_by_name(const std::string& name) {
-  static const std::regex words(
-      "(^|_|geo|^[tuvx])(lon|lat)(g|gitude|itude)?[tuvcfq]?([^a-z]|$)|^(glam|gphi)");
-  const std::string lower = io::lowered(name);
-  std::smatch found;
-  if (lower.size() > 256 || !std::regex_search(lower, found, words)) return std::nullopt;
-  return found[2] == "lon" || found[5] == "glam" ? Angle::longitude : Angle::latitude;
-}
-
 // Products of altimetry name "lon lat" beside axes that are called longitude and latitude, and
 // renaming the axes in xarray leaves such names too.
 bool is_other_name_of_axis(const std::string& name, const CoordinatePair& axes) {
@@ -140,6 +130,15 @@ std::string remedy_of_axes(const CoordinatePair& axes) {
 }
 
 }  // namespace
+
+std::optional<Angle> angle_by_name(const std::string& name) {
+  static const std::regex words(
+      "(^|_|geo|^[tuvx])(lon|lat)(g|gitude|itude)?[tuvcfq]?([^a-z]|$)|^(glam|gphi)");
+  const std::string lower = io::lowered(name);
+  std::smatch found;
+  if (lower.size() > 256 || !std::regex_search(lower, found, words)) return std::nullopt;
+  return found[2] == "lon" || found[5] == "glam" ? Angle::longitude : Angle::latitude;
+}
 
 std::optional<CoordinatePair> named_maps(const FileVariable& field, const Dataset& dataset) {
   const std::optional<FileVariable> x = named_map(field, Angle::longitude, dataset);

@@ -7,8 +7,11 @@
 
 namespace bw::grids {
 
-// Those that have the shape of the field's last two axes, in any of the files, and in the order of
-// those axes. They may have a map for each snapshot.
+// For a variable that no file has, or whose units are not known.
+std::optional<Angle> angle_by_name(const std::string& name);
+
+// The maps that have the shape of the field's last two axes, in any of the files, and in the order
+// of those axes. They may have a map for each snapshot.
 std::optional<CoordinatePair> named_maps(const FileVariable& field, const Dataset& dataset);
 
 // Whether the field's own 1-D axes are not to be used, since it has maps that put any of its cells
