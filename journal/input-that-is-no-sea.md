@@ -18,7 +18,7 @@ A cell of the sea may not flow faster than 500 m/s, or stand over 500 m from 0. 
 Only the last was built, and it replaces the check for NetCDF's default fill. Packed integers that cannot reach the bound are not noted at all.
 The second reading decides by the mask, the other velocity and the position whether the cell is sea. So the one ordinary input that pays is land which holds a huge unmarked value under a `--mask`.
 
-`--land-is-marked` lifts the bounds only up to 1e30. From there on W overflows on any grid, and its cells would become undefined in silence, with a finite sigma. Below that, a sigma that is not finite is refused by itself.
+`--land-is-marked` lifts the bounds, and a sigma that is not finite is still refused. From 1e30 on, W overflows on any grid, and its cells become undefined, which can leave sigma finite. So such a value counts as such a sigma.
 The geostrophic speed from a height has no bound: one that is within 500 m is taken at its word.
 
 ## What "no sea" means
@@ -34,3 +34,12 @@ An append reads only the end of its record, so it is not asked unless it begins 
 Our first rule missed the commonest inverted mask. Land that needs a mask mostly holds 0, so the inverted one leaves a sea at rest. That is refused if the fields have three values or more, which land and a sea at rest cannot make.
 A rule of "any value but 0" would have refused a flat sea of 0.5 m beside land of 0.
 An inverted mask can still pass if it leaves some moving cells, as a mask of tracer cells may on a B-grid's coast.
+
+## What it costs
+Processor time of a census of 8 x 4 x 1000 x 2000 cells in one process, on a busy machine. Each is the median of seven runs, which alternated between the two builds.
+
+| input | before | after |
+| --- | --- | --- |
+| float32 with NetCDF's default fill, whose range was not noted before | 0.23 s | 0.23 s |
+| packed int32, likewise | 0.23 s | 0.24 s |
+| float32 with land of -9999 under a `--mask`, so that the levels are read again | 0.34 s | 0.71 s |
