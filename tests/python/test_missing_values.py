@@ -65,7 +65,7 @@ def test_packed_bytes_have_a_default_fill_if_they_were_filled(fill, value, tmp_p
     ([-641, 640, 641], "i2", dict(valid_min=-5, valid_max=5, scale_factor=2.0 ** -7), [NAN, 5, NAN]),
     # These cannot be meant for the cells.
     ([1, 2], "f4", dict(valid_range=[5.0, 0.0]), [1, 2]),
-    ([1, 2], "f4", dict(valid_range="0, 1"), [1, 2]),
+    ([1, 2], "f4", dict(valid_range="0, 1"), [1, NAN]),
     ([1, 2], "f4", dict(valid_min=NAN), [1, 2]),
     ([-1, 2], "i1", dict(valid_range=np.int16([0, 255])), [-1, 2]),
 ])
