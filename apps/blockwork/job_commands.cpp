@@ -8,6 +8,7 @@
 #include "job/pool_dir.hpp"
 #include "job/program_dir.hpp"
 #include "job/sequence_dir.hpp"
+#include "launcher/existing_outputs.hpp"
 #include "launcher/gate.hpp"
 #include "status/status.hpp"
 #include "storage/permissions.hpp"
@@ -156,6 +157,10 @@ int resume(const Words& words) {
   app.add_flag("--from-start", handover.from_start, "drop the commit and load the input again");
   add_unchanged_flag(app);
   add_any_order_flag(app);
+  // RunOptions::exist_ok says why it is off.
+  app.add_flag_callback(
+      "--exist-ok", [] { setenv(bw::exist_ok_variable, "1", 1); },
+      "pass the appends whose parts are there already");
   parse(app, words);
 
   const bw::JobDir dir = dir_to_resume(path);

@@ -286,6 +286,7 @@ class PlannedCensus : public Census {
       if (request_.synthetic || one.catalog.empty()) continue;
       appender_.prepare(outputs_.back(), outputs_.size() - 1, input_);
     }
+    appender_.refuse_existing_part(now, options);
     plan_ = declare_plan(config_, outputs_, basis_);
   }
 
@@ -317,7 +318,9 @@ class PlannedCensus : public Census {
     return plan_.catalogs(result);
   }
 
-  bool are_outputs_ahead() const override { return appender_.are_outputs_ahead(); }
+  void refuse_if_extended(const bw::RunOptions& options) const override {
+    appender_.refuse_if_extended(options);
+  }
 
  private:
   CensusConfig configure(const bw::RunOptions& options) const {
@@ -358,6 +361,7 @@ void run(const Request& request, bw::RunOptions options, Headers headers) {
   census->complete(options);
   const bw::detail::Running running(census->plan());
   bw::detail::launch(census->plan(), options, std::bind_front(&Census::finish, census.get()));
+  census->refuse_if_extended(options);
 }
 
 }  // namespace

@@ -40,8 +40,9 @@ class Census {
   // Call it as the job's `finish`. It checks that the catalogs are whole, and adds the notes.
   virtual void finish(bw::Result& result) const = 0;
   virtual std::vector<Catalog> catalogs(const bw::Result& result) const = 0;
-  // Whether the finished job has found its outputs extended by further snapshots.
-  virtual bool are_outputs_ahead() const = 0;
+  // Call it after the launch. Throws BadInput if the job had finished before, and its outputs have
+  // been extended since, unless the options have `exist_ok`.
+  virtual void refuse_if_extended(const bw::RunOptions& options) const = 0;
 };
 
 }  // namespace census

@@ -73,6 +73,11 @@ struct RunOptions {
   // chooses. It is off because it runs the job several times on this host: a small census took 1.83
   // s for 0.19 s. Turn it on for a new or changed job, on a small input (journal/check.md).
   bool check = false;
+  // Lets a program pass an append whose part is there already, and a finished job whose output it
+  // has read. It is off because the program then sees later contents than it first did. Turn it on
+  // if those cannot change its answer; there is no gain to measure
+  // (journal/records-that-are-ahead.md).
+  bool exist_ok = false;
   // --kill and --freeze, which show that a job survives a death. There are none by default because
   // each costs a recovery. Give them only in a test or a demonstration (journal/census-death.md has
   // what a death costs).

@@ -6,6 +6,7 @@
 
 #include "io/output/files.hpp"
 #include "objects/client.hpp"
+#include "objects/text.hpp"
 
 namespace bw {
 namespace {
@@ -35,6 +36,16 @@ std::optional<Excerpt> read_excerpt(const std::string& path, std::uint64_t offse
     return Excerpt{std::move(*bytes), size};
   }
   throw BadInput(fmt::format("{}: cannot be read: {}", path, std::strerror(errno)));
+}
+
+std::optional<std::int64_t> least_age_seconds(const std::vector<std::string>& urls) {
+  const std::vector<objects::Object> found = objects::Client().head_all(urls);
+  if (found.empty()) return std::nullopt;
+  const auto [oldest, newest] = std::ranges::minmax(found, {}, &objects::Object::modified_s);
+  const std::int64_t now_s =
+      objects::parse_time(objects::send_one({"HEAD", newest.url}, {}).header("date"));
+  if (oldest.modified_s <= 0 || now_s <= 0) return std::nullopt;
+  return now_s - newest.modified_s - 1;  // Both are rounded down.
 }
 
 }  // namespace bw

@@ -112,7 +112,7 @@ void bind_census(nb::module_& module) {
       .def_static("declare", declare, nb::arg(), nb::arg().none(), nb::arg(), nb::arg(), nb::arg(),
                   nb::arg(), nb::call_guard<Interruptible>())
       .def_static("option_names", &Census::option_names)
-      .def("are_outputs_ahead", &Census::are_outputs_ahead)
+      .def("refuse_if_extended", &Census::refuse_if_extended)
       .def("give_plan_to",
            [](const Census& self, Job& job) {
              job.plan() = self.plan();

@@ -1,6 +1,9 @@
+#include <fmt/format.h>
+
 #include <blockwork/detail/appending.hpp>
 
 #include "launcher/basis.hpp"
+#include "launcher/existing_outputs.hpp"
 #include "session/job_sequence.hpp"
 
 namespace bw {
@@ -23,37 +26,20 @@ std::optional<Bytes> detail::earlier_basis(const RunOptions& options, const std:
 
 bool detail::is_starting_again() { return Handover::from_environment().from_start; }
 
-bool detail::may_have_later_append(const RunOptions& options, const std::string& topic) {
-  const char* const restarts = std::getenv("SLURM_RESTART_COUNT");
-  const bool is_requeued = restarts != nullptr && std::string_view(restarts) != "0";
-  // A resume may find no Basis: --from-start drops the ledgers, and an idle append keeps none.
-  const Handover handover = Handover::from_environment();
-  const bool is_repeated = !handover.pool && (handover.resumed || handover.finished_jobs > 0);
-  return is_repeated || (is_requeued && is_in_batch_script()) || earlier_basis(options, topic);
+void detail::refuse_existing_part(const std::string& path, const RunOptions& options) {
+  if (is_exist_ok(options)) return;
+  throw BadInput(fmt::format(
+      "{} has this part already, so a script could find that record longer than it first did. Let "
+      "it skip the parts that are there. Or, if it reads the record only through what its appends "
+      "return, or after the last of them, give --exist-ok (in Python, exist_ok=True)",
+      path));
 }
 
-bool detail::has_missed_append(const RunOptions& options, const Basis& basis) {
-  const auto is_among = [&](const auto& places, const auto&... more) {
-    return std::ranges::any_of(places, [&](const auto& place) {
-      const std::optional<Basis> kept = basis_in(place, more...);
-      return kept && kept->topic == basis.topic && kept->facts == basis.facts;
-    });
-  };
-  const std::optional<NodeOptions> node = Handover::from_environment().node;
-  if (!node) return is_among(earlier_jobs_not_taken(options));
-  const JobSequence* const sequence = JobSequence::of_this_process();
-  return sequence != nullptr && is_among(sequence->ledgers_skipped(), node->share_with);
+void detail::note_read_by_program(const std::vector<std::string>& paths) {
+  if (!is_on_pool()) note_paths_read(paths);
 }
 
-bool detail::is_catching_up() {
-  JobSequence* const sequence = JobSequence::of_this_process();
-  return sequence != nullptr && sequence->reused_paths().is_catching_up();
-}
-
-void detail::note_read_of_record(const std::string& path) {
-  if (JobSequence* const sequence = JobSequence::of_this_process())
-    sequence->reused_paths().note_read(path);
-}
+bool detail::is_on_pool() { return !!Handover::from_environment().pool; }
 
 void detail::leave_if_overtaken() {
   if (const JobSequence* const sequence = JobSequence::of_this_process())

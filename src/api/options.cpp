@@ -211,6 +211,7 @@ class Parser {
              &RunOptions::json);
     add_flag("--check", "run it several ways on this host, and look for flaws in its callbacks",
              &RunOptions::check);
+    add_flag("--exist-ok", "pass an append whose part is there already", &RunOptions::exist_ok);
     add("--kill", "mN@ROUND", "inject a fault: destroy that machine and its store in that round",
         fault_of(Fault::Kind::kill));
     add("--freeze", "mN@ROUND", "inject a fault: make that machine hang in that round",

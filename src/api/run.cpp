@@ -4,6 +4,7 @@
 #include <fmt/ranges.h>
 #include <unistd.h>
 
+#include <blockwork/detail/appending.hpp>
 #include <blockwork/detail/earlier_outputs.hpp>
 #include <blockwork/detail/pool.hpp>
 #include <blockwork/detail/publisher_role.hpp>
@@ -152,7 +153,7 @@ Result run_in_turn(const detail::Plan& plan, const RunOptions& options, const Fi
   if (plan.outputs.empty() && !options.finish_may_change_outputs)
     run_alone = [&] { result = run_job(plan, for_this_machine_alone(options), finish, {}); };
   const std::optional<Bytes> saved =
-      sequence.take_turn(identity, plan.outputs, run, plan, run_alone);
+      sequence.take_turn(identity, plan.outputs, run, plan, options, run_alone);
   if (sequence.has_ended()) sequence.exit_as_the_leader_did();
   if (result) return std::move(*result);
   if (plan.stands_in) return {};
@@ -254,6 +255,7 @@ Result detail::launch(const Plan& plan, const RunOptions& options, const Finish&
     throw;
   }
   if (!result) std::exit(0);  // what follows run() is for the one machine that has the result
+  note_read_by_program(provenance_of(plan, options).inputs);
   return std::move(*result);
 }
 

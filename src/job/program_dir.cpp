@@ -132,16 +132,6 @@ class ProgramDir {
     return dirs;
   }
 
-  std::vector<JobDir> jobs_not_taken(const RunOptions& options) {
-    const std::lock_guard lock(mutex_);
-    look_back(options);
-    std::vector<JobDir> dirs;
-    for (const EarlierJobs::Job& job : earlier_.all()) {
-      if (!job.is_taken) dirs.emplace_back(job.dir);
-    }
-    return dirs;
-  }
-
   std::optional<Resources> resources(const RunOptions& options, const std::string& request) {
     const std::lock_guard lock(mutex_);
     look_back(options);
@@ -418,11 +408,6 @@ Turn::~Turn() {
 std::vector<JobDir> earlier_jobs_to_come(const RunOptions& options) {
   if (options.command.empty()) return {};
   return ProgramDir::of_this_process().jobs_to_come(options);
-}
-
-std::vector<JobDir> earlier_jobs_not_taken(const RunOptions& options) {
-  if (options.command.empty()) return {};
-  return ProgramDir::of_this_process().jobs_not_taken(options);
 }
 
 std::optional<Resources> earlier_resources(const RunOptions& options, const std::string& request) {

@@ -9,6 +9,7 @@
 
 #include "job/stop_signals.hpp"
 #include "launcher/delivery.hpp"
+#include "launcher/existing_outputs.hpp"
 #include "launcher/gate.hpp"
 #include "objects/client.hpp"
 #include "protocol/publishing/onlooker.hpp"
@@ -88,7 +89,6 @@ void JobSequence::come_to(Hash identity, const detail::Plan& plan) {
   const int last = job_;
   find_job(identity, serial + jobs_not_made_, plan.stands_in);
   leave_if_overtaken(reused_.by_skipped_job(last, job_));
-  for (int job = last + 1; job < job_; ++job) jobs_skipped_.push_back(job);
   check_call_site(node_, job_, identity, plan);
   note_call(node_, job_, plan);
   come_to_job(job_ <= node_.first.finished_jobs);
@@ -97,6 +97,7 @@ void JobSequence::come_to(Hash identity, const detail::Plan& plan) {
 
 std::optional<Bytes> JobSequence::take_turn(Hash identity, const Outputs& outputs,
                                             const detail::RunTurn& run, const detail::Plan& plan,
+                                            const RunOptions& options,
                                             const std::function<void()>& run_alone) {
   if (std::exchange(has_failed_, true)) {
     throw BadInput("on separate machines, no job can follow one that has failed");
@@ -122,7 +123,11 @@ std::optional<Bytes> JobSequence::take_turn(Hash identity, const Outputs& output
     return std::nullopt;  // The program repeats its end, which needs no result.
   }
   const bool must_run = !is_settled();
-  if (must_run) reused_.take_part_in(job_, plan);
+  if (must_run) {
+    reused_.take_part_in(job_, plan);
+  } else if (!dir_.has_ended(job_)) {
+    for (const std::shared_ptr<Output>& output : outputs) refuse_if_read(*output, options);
+  }
   std::optional<Bytes> saved;
   try {
     must_run ? run_with_others(identity, outputs, run) : pass_finished_job(identity, outputs, run);
@@ -287,12 +292,6 @@ std::vector<LedgerPlace> JobSequence::ledgers_to_come() const {
   std::vector<LedgerPlace> places;
   for (int job = job_ + 1, latest = dir_.latest_job(); job <= latest; ++job)
     places.push_back(dir_.ledger_of(job, node_.options().ledger));
-  return places;
-}
-
-std::vector<LedgerPlace> JobSequence::ledgers_skipped() const {
-  std::vector<LedgerPlace> places;
-  for (const int job : jobs_skipped_) places.push_back(dir_.ledger_of(job, node_.options().ledger));
   return places;
 }
 

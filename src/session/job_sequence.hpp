@@ -39,14 +39,12 @@ class JobSequence final : public JobInSession {
   // The saved result of a job that has read a record cannot be checked once that has been extended.
   // Each machine then computes it as on one host, by `run_alone`, unless that is null.
   std::optional<Bytes> take_turn(Hash identity, const Outputs& outputs, const detail::RunTurn& run,
-                                 const detail::Plan& plan, const std::function<void()>& run_alone);
+                                 const detail::Plan& plan, const RunOptions& options,
+                                 const std::function<void()>& run_alone);
   // The fingerprint that the job had first (first_fingerprints.hpp), by which it takes its turn.
   Hash identify(const detail::Plan& plan, const RunOptions& options);
   // Those of the jobs after the present one that other launches or machines have come to.
   std::vector<LedgerPlace> ledgers_to_come() const;
-  // And of the earlier ones that this process has not come to.
-  std::vector<LedgerPlace> ledgers_skipped() const;
-  ReusedPaths& reused_paths() { return reused_; }
   void leave_if_behind() const;  // see detail::leave_if_overtaken
   bool has_ended() const { return ending_.has_value(); }
   [[noreturn]] void exit_as_the_leader_did() const;
@@ -117,7 +115,6 @@ class JobSequence final : public JobInSession {
   std::map<int, Published> published_;   // by the output's number
   std::set<std::string> records_found_;  // those in which it has found its appends made
   Fingerprints identified_;              // of the latest job
-  std::vector<int> jobs_skipped_;
   ReusedPaths reused_{node_};
   bool has_failed_ = false;
   std::optional<session::Sequel> ending_;  // once the program has ended elsewhere

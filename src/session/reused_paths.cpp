@@ -1,6 +1,6 @@
 #include "session/reused_paths.hpp"
 
-#include "objects/client.hpp"
+#include "launcher/existing_outputs.hpp"
 
 namespace bw {
 namespace {
@@ -15,13 +15,6 @@ std::vector<std::string> places_written_by(const detail::Plan& plan) {
 }
 
 }  // namespace
-
-std::string place_of(const std::string& path) {
-  std::error_code unknown;
-  const fs::path real =
-      objects::is_url(path) ? "" : fs::weakly_canonical("." / fs::path(path), unknown);
-  return (real.empty() ? fs::path(path) : real) / "";
-}
 
 void ReusedPaths::come_to(int job, const detail::Plan& plan) {
   for (const std::string& place : places_written_by(plan)) first_writers_.try_emplace(place, job);
@@ -38,10 +31,6 @@ void ReusedPaths::take_part_in(int job, const detail::Plan& plan) {
   if (!reused.empty()) node_.dir.note_reused_paths(job, reused);
 }
 
-bool ReusedPaths::passes_appends_to(const std::string& place) const {
-  return is_catching_up_ && !records_read_.contains(place);
-}
-
 bool ReusedPaths::may_be_published(int job) const {
   return node_.dir.has_result(job) ||
          (job > node_.jobs_begun_before && node_.read_ledger(job).ended());
@@ -52,8 +41,8 @@ std::optional<Overtaking> ReusedPaths::by_present_job(int job, const detail::Pla
   // An append may have been published by then, although its result was saved only since.
   const bool is_late_for_append = (plan.stands_in && job <= node_.jobs_begun_before) ||
                                   ((plan.stands_in || plan.basis) && node_.first.finished_jobs > 0);
+  if (is_late_for_append && is_catching_up_) return std::nullopt;
   for (const std::string& place : places_written_by(plan)) {
-    if (is_late_for_append && passes_appends_to(place)) continue;
     if (first_writers_.contains(place) && may_be_published(job)) return Overtaking{job, place};
   }
   return std::nullopt;
@@ -65,7 +54,7 @@ std::optional<Overtaking> ReusedPaths::by_skipped_job(int last, int job) const {
   const int finished = node_.first.finished_jobs;
   for (int skipped = std::max(last, finished) + 1; skipped < job; ++skipped) {
     for (const ReusedPath& reused : node_.dir.reused_paths(skipped)) {
-      if (reused.is_append && finished > 0 && passes_appends_to(reused.place)) continue;
+      if (reused.is_append && finished > 0 && is_catching_up_) continue;
       if (reused.first_writer <= last) return Overtaking{skipped, reused.place};
     }
   }

@@ -10,9 +10,6 @@
 
 namespace bw {
 
-// One text for all spellings of a path. It is a prefix of that for anything inside.
-std::string place_of(const std::string& path);
-
 struct Overtaking {
   int job = 0;  // that has used the path again
   std::string place;
@@ -27,9 +24,8 @@ class ReusedPaths {
   void take_part_in(int job, const detail::Plan& plan);
 
   // Until it takes part in a job, a process passes appends as a resume does, or it might never
-  // catch up. That ends sooner for a record that it is known to have read.
+  // catch up. The appends have the analyst's word for that; see launcher/existing_outputs.hpp.
   bool is_catching_up() const { return is_catching_up_; }
-  void note_read(const std::string& record) { records_read_.insert(place_of(record)); }
 
   // These say whether the process has been overtaken: by the job that it has come to, by one that
   // it would jump over after job `last`, or by one after the job that it is still in.
@@ -38,12 +34,10 @@ class ReusedPaths {
   std::optional<Overtaking> by_later_job(int job) const;
 
  private:
-  bool passes_appends_to(const std::string& place) const;
   bool may_be_published(int job) const;
 
   const ProgramNode& node_;
   std::map<std::string, int> first_writers_;  // of each place, among the jobs that it has come to
-  std::set<std::string> records_read_;
   bool is_catching_up_ = true;
 };
 

@@ -278,6 +278,33 @@ std::string Appender::announcement() const {
                      base_.snapshots);
 }
 
+// A job that has published only some of its outputs must be completed.
+bool Appender::has_published_all(const Findings& now) const {
+  std::size_t next = 0;
+  for (const OutputPaths& own : paths_) {
+    for (const std::string& path : paths_with_notes(own)) {
+      const bw::detail::EarlierOutput& found = now.at(next++);
+      if (found.stamp.empty() || found.stamp == earlier_.at(path).stamp ||
+          Note::parse(found.note, path).now.snapshots < end_.snapshots)
+        return false;
+    }
+  }
+  return true;
+}
+
+// A command by itself, or a call on a pool, may return to its own job, since nothing runs around
+// it.
+void Appender::refuse_existing_part(const Findings& now, const bw::RunOptions& options) const {
+  if (!appends_) return;
+  const bool is_idle = base_.snapshots > 0 && end_.snapshots == base_.snapshots;
+  if (is_idle || (is_in_script_ && !bw::detail::is_on_pool() && has_published_all(now)))
+    bw::detail::refuse_existing_part(paths_.front().catalog, options);
+}
+
+void Appender::refuse_if_extended(const bw::RunOptions& options) const {
+  if (are_outputs_ahead_) bw::detail::refuse_existing_part(paths_.front().catalog, options);
+}
+
 void Appender::check_outputs_agree() const {
   const auto at_base = std::ranges::find_if(
       earlier_, [&](const auto& one) { return one.second.note.value_or(Note()).now == base_; });

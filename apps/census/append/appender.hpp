@@ -31,7 +31,9 @@ class Appender {
   bool has_dates_as_text() const;  // since the record begins with one that is not Gregorian
   std::string announcement() const;
   void prepare(Outputs& outputs, std::size_t cutoff, const Input& input) const;
-  bool are_outputs_ahead() const { return are_outputs_ahead_; }  // see Census
+  // `now` has the outputs as they are, while the basis may have them as the job first found them.
+  void refuse_existing_part(const Findings& now, const bw::RunOptions& options) const;
+  void refuse_if_extended(const bw::RunOptions& options) const;  // see Census
 
  private:
   struct Earlier {
@@ -45,6 +47,7 @@ class Appender {
   void complete_notes(const Axes& axes);
   void note_times(std::span<const double> times, const Axes& axes);
   std::string catalog_of(const std::string& path) const;  // empty if that is gone
+  bool has_published_all(const Findings& now) const;
   Joining joining() const;
   Extent common_base() const;
   void check_first_step(const Axes& axes) const;

@@ -47,18 +47,18 @@ std::optional<Bytes> earlier_basis(const RunOptions& options, const std::string&
 
 bool is_starting_again();  // by --from-start
 
-// Whether a job that this program has yet to pass may have kept a Basis with that topic. After a
-// requeue, it may lie in a directory that this process does not know.
-bool may_have_later_append(const RunOptions& options, const std::string& topic);
+// For an append that finds its part in the record at `path`. Throws BadInput without the analyst's
+// word; see RunOptions::exist_ok.
+void refuse_existing_part(const std::string& path, const RunOptions& options);
 
-// Whether one of the program's jobs has kept just that Basis, and this process has not come to it.
-// On separate machines, only those count that it has skipped, since it may merely be behind.
-bool has_missed_append(const RunOptions& options, const Basis& basis);
+// For paths that the program reads outside of a job. It then needs that word to pass a finished job
+// which has written one of them.
+void note_read_by_program(const std::vector<std::string>& paths);
 
-// On separate machines, a process that is catching up passes the appends which the others make
-// meanwhile, unless it has said that it reads their record; see session/reused_paths.hpp.
-bool is_catching_up();
-void note_read_of_record(const std::string& path);
+// Whether this process makes one call for a pool's client. If it finds that the call's own job has
+// published, then it was late, or has been started again, and no script has run twice.
+bool is_on_pool();
+
 // For a call that has failed. If the other machines have meanwhile replaced an output of an earlier
 // job, this throws JobFailed to say so, or exits with 0 if they have finished the program.
 void leave_if_overtaken();

@@ -5,6 +5,7 @@
 #include <blockwork/bytes.hpp>
 #include <optional>
 #include <string>
+#include <vector>
 
 namespace bw {
 
@@ -19,5 +20,9 @@ struct Excerpt {
 // answer.
 std::optional<Excerpt> read_excerpt(const std::string& path, std::uint64_t offset,
                                     std::uint64_t max_bytes);
+
+// By the server's own clock, a lower bound on the time since any of these objects was written.
+// Those that are absent do not count. Returns nothing if all are, or if the server gives no dates.
+std::optional<std::int64_t> least_age_seconds(const std::vector<std::string>& urls);
 
 }  // namespace bw

@@ -108,10 +108,6 @@ class Append:
         if self.end_in_record is None and widened:
             raise widened[0]
 
-    def is_followed(self) -> bool:
-        """Whether the record has this part already, and more after it."""
-        return self.end_in_record is not None and self.end_in_record < self._record.sizes[self._dim]
-
     def _opened(self, **decoding: Any) -> Any:
         return _read_back.open_dataset(_outputs.absolute(self._path), decode_coords=False,
                                        concat_characters=is_netcdf(self._path), **decoding)

@@ -67,8 +67,7 @@ class Computation:
                                  self._blocks.options, only_write=output is not None)
         self._call.job._other_inputs.append(self._original)
         if self._succession:
-            # Nothing can have read the record before the part that begins it.
-            self._call.job._plan.note_append(topic_of(output), self._succession.stamp and self._succession.part)
+            self._call.job._plan.note_append(topic_of(output), self._succession.part)
             name_call(self._call.job)
         self._call.job.record_settings(chunks=self._named, fixed_types=json.dumps(self._fixed_types))
         self._derived = repr(list(self._arrays)), identity_of(self._frame.variables)

@@ -10,7 +10,6 @@ from .. import _engine
 from .._errors import BadInput, JobFailed
 from .._fingerprint._arguments import library_call
 from .._launching import _options
-from .._reading import _ahead, _arrays_ahead
 from .._reading._graphs import given_name
 from .._writing import _encoding, _outputs
 from . import _appending
@@ -39,7 +38,9 @@ def compute(lazy: Any, output: str | os.PathLike | None = None, chunks: Mapping[
             dimensions keep their chunks of Dask, or are whole; unless a chunk would then be too large for `memory`.
         append_dim: the dimension along which `lazy` follows what an earlier call wrote to `output`. The output keeps
             its chunks and its encoding. It is written anew, so that it changes completely or not at all. The dimension
-            needs a coordinate, by which an append that has been made already is known.
+            needs a coordinate, by which an append that has been made already is known. That is refused, unless
+            `exist_ok=True` says that the script reads the record only through what its appends return, or after the
+            last of them.
         encoding: for each variable's name, some of `dtype`, `scale_factor`, `add_offset`, `_FillValue` and `chunks`,
             as in xarray; and for dates, `units` and `calendar`. A DataArray needs no name here.
             Every output is compressed, so `zlib`, `complevel` and `shuffle` change nothing.
@@ -100,26 +101,16 @@ def _compute_dataset(dataset: Any, output: Any, chunks: Any, append_dim: Hashabl
     record = _outputs.absolute(output).rstrip("/")
     succession = _appending.succession_of(output, dataset, append_dim)
     append = _appending.Append(output, dataset, append_dim, encoding) if succession.stamp else None
-    topic, was_read = _appending.topic_of(output), _ahead.was_read_before_appends(record)
-    may_be_ahead = append is not None and append.is_followed() and not _ahead.has_been_reached(record)
-    _ahead.note([record], may_be_ahead and _engine.may_have_later_append(_options.run_options(options), topic))
     if not append:
-        returned = Computation(dataset, named, encoding, options, succession, fixed_types).run(output)
-    elif append.end_in_record is None:
+        return Computation(dataset, named, encoding, options, succession, fixed_types).run(output)
+    if append.end_in_record is None:
         joined, encodings = append.joined()
         named = named_chunks(chunks or append.chunks(), dict(joined.sizes))
-        returned = append.result(
-            Computation(joined, named, encodings, options, succession, append.fixed_types).run(output))
-    else:
-        if was_read and _engine.has_missed_append(_options.run_options(options), topic, succession.part):
-            raise BadInput(f"{record} has been extended since the script first read it, so an earlier call has seen "
-                           "the part that this one appends, and may have given another answer; run the rest of the "
-                           "script as a new one")
-        stand_in(os.fsencode(record), options)
-        returned = append.result()
-    _ahead.note_passed([record])
-    _arrays_ahead.allow(returned)
-    return returned
+        return append.result(Computation(joined, named, encodings, options, succession, append.fixed_types).run(output))
+    _engine.refuse_existing_part(os.fsencode(record), _options.run_options(options), _appending.topic_of(output),
+                                 succession.part)
+    stand_in(os.fsencode(record), options)
+    return append.result()
 
 
 def _checked_encoding(encoding: Mapping[Hashable, Any], dataset: Any,

@@ -10,7 +10,6 @@ import numpy as np
 from .. import _engine
 from .._calls._library import as_dask
 from .._errors import BadInput
-from .._reading import _ahead
 from .._reading._description import Role, describe, header_of, units_of
 from .._writing import _outputs, _read_back
 from ._census_description import is_longitude, is_longitude_or_latitude
@@ -49,7 +48,7 @@ def open_labels(path: str | os.PathLike, like: "xarray.DataArray | xarray.Datase
 
     if not isinstance(like, (xarray.DataArray, xarray.Dataset)):
         raise BadInput(f"`like` must be a DataArray or a Dataset of the census's input, not a {type(like).__name__}")
-    _ahead.refuse([_outputs.absolute(path)])
+    _engine.note_read_by_program([os.fsencode(_outputs.absolute(path))])
     file = _read_back.open_dataset(_outputs.absolute(path), mask_and_scale=False, decode_times=False,
                                    decode_timedelta=False)
     if "eddy" not in file or file["eddy"].dims != tuple(_ROLES):

@@ -11,7 +11,6 @@ from .._fingerprint._arguments import library_call, present_call
 from .._launching import _options
 from .._plans._grid import Windows
 from .._plans._job import Job
-from .._reading import _ahead
 from .._writing import _outputs, _read_back
 
 if TYPE_CHECKING:
@@ -59,7 +58,7 @@ def tracks(catalog: str | os.PathLike, output: str | os.PathLike, *, min_length:
         raise BadInput(f"`min_length` must be a whole number of snapshots from 1 up, not {min_length!r}")
     catalog, output = _path("catalog", catalog), _path("output", output)
     links = "" if links is None else _path("links", links)
-    _ahead.refuse(filter(None, [catalog, links]))
+    _engine.note_read_by_program([os.fsencode(path) for path in (catalog, links) if path])
     words = ["" if word is None else str(word) for word in (format, polarity, calendar, xy_units)]
     plan = _engine.TracksPlan(_engine.TracksOptions(catalog, output, links, int(min_length), *words, True),
                               _options.run_options(options))

@@ -15,7 +15,6 @@ from .._errors import BadInput, JobFailed
 from .._fingerprint import _identity
 from .._fingerprint._orders import Orders, own_functions
 from .._fingerprint._task_arguments import arguments_in
-from .._reading import _arrays_ahead
 from . import _notebook, _options
 
 Function = TypeVar("Function", bound=Callable[..., Any])
@@ -163,7 +162,6 @@ def travels(function: Function) -> Function:
     """For a public function that runs jobs, and takes run options. With a pool, the whole call is made there."""
     @functools.wraps(function)
     def call(*arguments: Any, **keywords: Any) -> Any:
-        _arrays_ahead.refuse([arguments, keywords])  # here, since a pool does not know what this script has passed
         options = _options.of_pool(keywords)
         if options is None:
             return function(*arguments, **keywords)

@@ -4,7 +4,6 @@ import os
 from collections.abc import Callable, Mapping, Sequence
 from typing import Any, TypeVar
 
-from .._reading import _ahead
 from .._writing import _outputs, _provenance
 from . import _fields
 from .._errors import BadInput
@@ -77,7 +76,6 @@ class OutputSteps:
         inputs = _provenance.input_paths([*self._inputs, *self._sources],
                                          [*self._other_inputs, *self._variables.values(), *found_in_callbacks])
         self._plan.set_provenance(_provenance.command(), self._settings, inputs)
-        _ahead.note_inputs(inputs)
 
     def _check_may_write_field(self, path: str | os.PathLike, along: str | None = None) -> None:
         scopes = ["each_window" if kind == "slide" else kind for kind, _ in self._open_scopes]

@@ -15,7 +15,6 @@ from .. import _engine
 from .._fingerprint import _identity
 from .._launching._recipes import remade
 from .._errors import BadInput
-from . import _ahead
 from ._packing import IN_STORED_UNITS, PACKING
 
 Paths = str | os.PathLike | Iterable[str | os.PathLike]
@@ -275,7 +274,7 @@ def expanded_paths(paths: Paths, *, in_lists_too: bool = False) -> list[str]:
         if in_lists_too or isinstance(paths, str):
             listed = [match for path in listed for match in _local_matches(path)]
         expanded = _engine.expand_urls(list(map(_identity.absolute, listed)))
-    _ahead.refuse(expanded)
+    _engine.note_read_by_program(list(map(os.fsencode, expanded)))
     return expanded
 
 

@@ -14,7 +14,7 @@ from .. import _engine
 from .._fingerprint import _identity
 from .._plans import _merging
 from .._workers import _state
-from . import _absent_chunks, _ahead, _arrays_ahead, _opaque, _remembered, _remote, _zarr_guard
+from . import _absent_chunks, _opaque, _remembered, _remote, _zarr_guard
 from .._plans._block import Merged, PlanContext
 from .._fingerprint._code import is_analysts, variables_of
 from ._datasets import Dataset, Variable
@@ -74,8 +74,6 @@ class JobInput(contextlib.AbstractContextManager):
         met = digest.values_met()
         self._sources = [*declared, *loaded, *named, *met]
         self._list(declared, digest.arrays, named, is_rereadable)
-        _ahead.refuse(_identity.absolute(one) for one in declared if _is_path(one))
-        _arrays_ahead.refuse_stored(digest.arrays)
         # A map that the script has filled counts by its cells, so its time matters only within this launch.
         self._compared.append(_engine.Rereadable.as_of_now(files_to_watch(digest._filled)))
         of_dask = list(filter(_opaque.is_dask_array, met))
