@@ -9,6 +9,7 @@ from ._eddies._census import census
 from ._eddies._labels import open_labels
 from ._eddies._tracks import tracks
 from ._reading._datasets import Dataset, Variable, open
+from ._reading._openings import open_dataset
 from ._engine import Links
 from ._errors import BadInput, JobFailed
 from ._plans._grid import Grid, Windows
@@ -33,7 +34,7 @@ __all__ = [
     "RoutedOutbox", "Result", "Table", "Windows", "arguments", "census", "open_labels", "tracks",
     "CurvilinearGrid", "ModelGrid", "faces_to_cells",
     "Pool", "connect",
-    "Dataset", "Variable", "open",
+    "Dataset", "Variable", "open", "open_dataset",
     "advect", "histogram", "label", "link", "map_overlap", "measure", "persistence", "quantile", "reduce", "top",
     "apply", "compute",
 ]

@@ -19,7 +19,6 @@ from .._fingerprint import _identity
 from .._fingerprint._arguments import library_call, present_call
 from .._launching import _node, _options
 from .._plans._job import Job
-from .._reading import _ahead
 from .._reading._datasets import expanded_paths
 from . import _catalogs, _census_input, _census_keywords
 
@@ -49,7 +48,8 @@ def census(files: "str | os.PathLike | Iterable[str | os.PathLike] | xarray.Data
             `links="links.csv"`, `gap=2` or `machines=3`. Run options on a script's command line take precedence.
             With a list for `sigma` or `threshold`, each path needs `{sigma}` or `{threshold}` in it.
             `select={"time": slice("2019-02", "2019-06"), "y": (-50, -30)}` reads only those ranges.
-            `append=True` extends `output`, the labels and the links by the files' new snapshots.
+            `append=True` extends `output`, the labels and the links by the files' new snapshots. If there are none,
+            it needs `exist_ok=True`, as an append of `compute` does.
             `open_labels` lines the labels up with the input.
 
     Returns:
@@ -78,12 +78,11 @@ def census(files: "str | os.PathLike | Iterable[str | os.PathLike] | xarray.Data
         else:  # The first plan presumes that the files of a long record are alike.
             plan, result = _engine.with_second_plan(lambda: _run(source, own, options, reads_all_headers=False),
                                                     lambda: _run(source, own, options, reads_all_headers=True))
+    plan.refuse_if_extended(given)
     catalogs = [_catalogs.Catalog(*one) for one in plan.catalogs(result)]
     for file in plan.outputs():
         if all(file.path() != one.path for one in catalogs):  # those are checked as they are read
             LibraryCall._refuse_if_replaced(file, os.fsdecode(file.path()))
-    _ahead.note(written := [os.fsdecode(file.path()) for file in plan.outputs()], plan.are_outputs_ahead())
-    _ahead.note_passed(written)
     table = _catalogs.table_of(catalogs, _census_keywords.cutoffs(own))
     outcome = json.loads(_engine.outcome_as_json(result)) | {"seconds": round(time.monotonic() - began, 3)}
     object.__setattr__(table, "attrs", {name: value for name, value in outcome.items() if name != "catalog"})

@@ -1,11 +1,15 @@
 """Whether a path has led to the same file since before this process began, and so since before xarray opened it."""
 
+import contextlib
 import functools
 import os
+import stat
 import time
 from collections.abc import Iterator
+from pathlib import Path
 from typing import Any
 
+from .. import _engine
 from .._fingerprint import _identity
 
 
@@ -17,15 +21,35 @@ def version(path: str, is_written: bool = False) -> Any:
 
 @functools.cache
 def _start_of_process() -> float:
-    return time.time() - _identity.age_of_process_seconds() - 1  # a file's time may be rounded
+    """The kernel rounds it down to a tick. No script has imported xarray one tick later."""
+    return time.time() - _identity.age_of_process_seconds() + 0.02
+
+
+def _is_old_time(changed: float) -> bool:
+    """Some file systems round their times down to whole seconds."""
+    return changed + (1 if changed.is_integer() else 0) < _start_of_process()
+
+
+# For the path and the inode of a folder, a time since which it has had that name. Writing in it erases that sign.
+_named_since: dict[tuple[str, int, int], float] = {}
+
+
+def _time_of_naming(path: str) -> float:
+    """At the latest. Renaming changes both what is renamed and the folder that it is put in."""
+    about = os.lstat(path)
+    latest = min(about.st_ctime, os.stat(os.path.dirname(path)).st_ctime)
+    if not stat.S_ISDIR(about.st_mode):
+        return latest
+    key = path, about.st_dev, about.st_ino
+    _named_since[key] = min(latest, _named_since.get(key, latest))
+    return _named_since[key]
 
 
 def _is_old_name(path: str) -> bool:
-    """Renaming changes both what is renamed and the folder that it is put in, so either can rule it out."""
     folder = os.path.dirname(path)
     if folder == path:
         return True
-    if min(os.lstat(path).st_ctime, os.stat(folder).st_ctime) >= _start_of_process() and not os.path.ismount(path):
+    if not _is_old_time(_time_of_naming(path)) and not os.path.ismount(path):
         return False
     if os.path.islink(path) and not _is_old_name(os.path.join(folder, os.readlink(path).rstrip("/") or "/")):
         return False
@@ -37,7 +61,7 @@ def beneath(path: str) -> Iterator[str]:
 
 
 def is_old(path: str, with_contents: bool = False) -> bool:
-    """A URL never is. A file that has been deleted is, since it can be read only through an earlier opening.
+    """A URL never is; see `are_old_objects`. A file that has been deleted is, since it can be read only through an earlier opening.
 
     `with_contents` covers all that lies beneath a folder.
     """
@@ -47,6 +71,17 @@ def is_old(path: str, with_contents: bool = False) -> bool:
         return True
     try:
         return _is_old_name(os.path.abspath(path)) and all(
-            os.stat(one).st_ctime < _start_of_process() for one in [path, *(beneath(path) if with_contents else ())])
+            _is_old_time(os.stat(one).st_ctime) for one in [path, *(beneath(path) if with_contents else ())])
     except FileNotFoundError:  # it is being written
         return False
+
+
+def are_old_objects(urls: list[str]) -> bool:
+    """By their server's clock, so that it need not agree with ours."""
+    age = _engine.least_age_seconds(urls)
+    return age is not None and time.time() - age < _start_of_process()
+
+
+with contextlib.suppress(OSError):  # The script has yet to write in its working folder.
+    for _folder in Path.cwd(), *Path.cwd().parents:
+        _time_of_naming(str(_folder))

@@ -5,7 +5,7 @@ import enum
 import functools
 import operator
 import weakref
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Iterable, Mapping
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -117,3 +117,23 @@ def kind_of(graph: Any, name: Any) -> Kind:
         _kinds[id(layer)] = _kind_of_tasks(layer)
         weakref.finalize(layer, functools.partial(_kinds.pop, id(layer), None))
     return _kinds[id(layer)]
+
+
+def _picks(layer: Any) -> bool:
+    takes = functions()["_getitem"], functions()["concatenate_arrays"]
+    return any(any(function is one for one in takes) or any(
+        type(index) is tuple and np.ndarray in map(type, index) for index in args)
+        for function, args, _ in map(call_in, layer.values()))
+
+
+def has_permutation(graph: Any, without: Iterable[Any] = ()) -> bool:
+    """Whether a layer picks all the cells beneath it by a list of positions, as `sortby` does.
+
+    The layers of the graphs in `without` do not count.
+    """
+    def shape_of(name: Any) -> Any:
+        return (graph.layers[name].collection_annotations or {}).get("shape")
+
+    return any(kind_of(graph, name) in (Kind.SLICING, Kind.REARRANGING)
+               and shape_of(name) in map(shape_of, graph.dependencies[name]) and _picks(graph.layers[name])
+               for name in graph.layers.keys() - {name for one in without for name in one.layers})

@@ -69,15 +69,30 @@ def consolidated(array: Any, path: str) -> Any:
     return None
 
 
-def _coordinate_in_store(array: Any, name: str) -> Coordinate:
+def _array_beside(array: Any, name: str) -> Any:
     import zarr
-    from xarray.backends.zarr import FillValueCoder
 
     path = posixpath.join(posixpath.dirname(array.path), name)
     try:
-        found = zarr.open_array(array.store, path=path, mode="r", zarr_format=array.metadata.zarr_format)
+        return zarr.open_array(array.store, path=path, mode="r", zarr_format=array.metadata.zarr_format)
     except FileNotFoundError:
-        found = consolidated(array, path)
+        return consolidated(array, path)
+
+
+def _chunk_counts(array: Any) -> list[int]:
+    return [math.ceil(length / size) for length, size in zip(array.shape, array.shards or array.chunks)]
+
+
+def chunks_beside(array: Any, name: str) -> list[str]:
+    """The keys of the chunks of another array in the same group of Zarr, from that array on."""
+    other = _array_beside(array, name)
+    return list(map(other.metadata.encode_chunk_key, itertools.product(*map(range, _chunk_counts(other)))))
+
+
+def _coordinate_in_store(array: Any, name: str) -> Coordinate:
+    from xarray.backends.zarr import FillValueCoder
+
+    found = _array_beside(array, name)
     attrs = dict(found.attrs)
     if found.metadata.zarr_format == 2 and found.fill_value is not None:
         attrs["_FillValue"] = found.fill_value
@@ -262,7 +277,7 @@ async def _chunks_of(array: Any, store: Any, prefix: str, document: str) -> Chun
         except Exception as error:  # a bucket may be read but not listed; obstore's error for that is its own
             if not type(error).__name__.startswith("Permission"):
                 raise
-    counts = [math.ceil(length / size) for length, size in zip(array.shape, array.shards or array.chunks)]
+    counts = _chunk_counts(array)
     if math.prod(counts) > _MAX_UNLISTED_CHUNKS:
         raise OSError("it has too many chunks to ask about each; open it from a bucket that can be listed, or "
                       "load the part that you need")

@@ -200,13 +200,26 @@ class Files:
                 self.is_inspected(leaf) and len(leaf.shape) <= 4) else repeated(leaf.get_array).dimensions)
         return ()
 
+    def listed_coordinates(self, leaf: Any) -> list[str]:
+        """Those in its attribute `coordinates`."""
+        listed = ""
+        with contextlib.suppress(*NOT_RECOGNISED):
+            if type(leaf).__name__ == "ZarrArrayWrapper":
+                listed = leaf._array.attrs["coordinates"]
+            elif self.is_inspected(leaf) and len(leaf.shape) <= 4:
+                listed = self._stored(*_array_in_file(leaf)).attributes()["coordinates"][1]
+            else:
+                listed = leaf.datastore.open_store_variable(leaf.variable_name, repeated(leaf.get_array)).attrs[
+                    "coordinates"]
+        return str(listed).replace("\0", "").split()
+
     def coordinate(self, leaf: Any, dim: str, open_store: Callable[[str], Any]) -> Coordinate | None:
         """As the engine reads it now beside an array that xarray has opened; or None. That of Zarr is in the store."""
         with contextlib.suppress(*NOT_RECOGNISED):
             path, name = _array_in_file(leaf)
             file = self._files[path]
             stored = (file if name else open_store(os.path.dirname(path))).variable(dim)
-            return Coordinate(View(stored, ((),)).read([0], stored.shape()), {
+            return Coordinate(View(stored, ((),)).read([0] * len(stored.shape()), stored.shape()), {
                 key: value if kind == "text" else np.array(value).astype(kind).squeeze()[()]
                 for key, (kind, value) in stored.attributes().items() if kind != "other"})
         return None
