@@ -39,6 +39,8 @@ A guard on the stores' `get` would also see metadata, but a plain write reads th
 
 ## Openings by xarray
 
+[Another rule](replaced-stores.md) has since replaced the search for other arrays that this section and the next describe.
+
 xarray keeps no time of opening. We looked for one in its file manager, in Zarr's array and in `/proc`. Only Dask's token has the file's time, hashed with arguments that are lost.
 
 | option | outcome |

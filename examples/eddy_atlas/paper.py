@@ -4,7 +4,7 @@ import xarray as xr
 import blockwork as bw
 
 # Run this again when next month's files have come. The census then goes on where it stopped.
-bw.census("ocean_*.nc", output="eddies.parquet", append=True,
+bw.census("ocean_*.nc", output="eddies.parquet", append=True, exist_ok=True,
           links="links.csv", gap=2, labels="labels.zarr", measure="sst")
 tracks = bw.tracks("eddies.parquet", "tracks.nc", links="links.csv", min_length=5).load().reset_coords()
 lifetimes, speeds = tracks.death - tracks.birth, tracks.mean_speed

@@ -1,6 +1,6 @@
 # A resumed script that has only repeated an early part of a record may not read it
 
-Group: scripts. Kind: broken promise. Rank: 5. State: open.
+Group: scripts. Kind: broken promise. Rank: 5. State: fixed.
 
 **Found by.** An independent check of [the guard against reading ahead](calls-read-ahead-in-a-record-of-compute.md). It breaks promise 55.
 
@@ -10,6 +10,6 @@ Group: scripts. Kind: broken promise. Rank: 5. State: open.
 
 **What was tried.** We refused only if a job of the program had noted an append. That gave two wrong answers, and we undid it.
 
-**To avoid it.** Run the script as a new one.
+**Fix.** The guard is gone. Such an append needs [`exist_ok`](../records-that-are-ahead.md#the-rule-now) in its first run already, and with that the resume reads the record.
 
-**Test.** `test_records_that_are_ahead.py::test_nor_if_the_script_has_only_repeated_an_early_part`, which is expected to fail.
+**Test.** `test_records_that_are_ahead.py::test_or_if_the_script_has_only_repeated_an_early_part`.

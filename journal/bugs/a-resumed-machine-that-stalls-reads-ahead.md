@@ -12,4 +12,4 @@ Group: scripts. Kind: wrong answer. Rank: 3. State: fixed.
 
 **Cost.** A late machine that opens the record, and then misses the next append, must be started again. While a machine catches up, each call looks through its arguments once more.
 
-**Test.** `test_overtaken_machines.py::test_a_resumed_one_passes_a_new_append_unless_it_has_opened_the_record`.
+**Test.** `test_overtaken_machines.py::test_a_resumed_one_passes_a_new_append_only_with_the_word`.

@@ -1,6 +1,6 @@
 # A resumed script's own code reads ahead in a record that it has extended
 
-Group: scripts. Kind: wrong answer. Rank: 2. State: open.
+Group: scripts. Kind: wrong answer. Rank: 2. State: fixed.
 
 **Found by.** An independent check of outputs.
 
@@ -9,7 +9,7 @@ and to the commands between two appends of a batch script that Slurm has requeue
 
 **Cause.** The first append finds its part in the record, and passes. The code after it then opens the longer record.
 
-**Why no fix keeps the other promises.** Take two scripts with the same calls, of which one also opens the record between its appends. Without a watcher on the files, Blockwork sees the same of both, and so must treat them alike.
+**Why it stayed open.** Take two scripts with the same calls, of which one also opens the record between its appends. Without a watcher on the files, Blockwork sees the same of both, and so must treat them alike.
 It can give the reader the right answer only by cutting the record back, which promise 138 forbids. So it must pass both, or refuse both. We built the refusal, with an option by which the analyst vouches for the script.
 It was sound, but no loop of appends could then be resumed or requeued by default, against promise 55, and we took it out. [The journal](../records-that-are-ahead.md) has the other ways.
 
@@ -23,7 +23,6 @@ It leaves the program only [if it has opened the record through Blockwork](a-res
 **In a batch script.** After a requeue, a `blockwork slurm -- blockwork tracks` between two appends finds other input, and runs again on the longer catalog. We could refuse it. But if each turn writes its tracks to one path, the script ends rightly, with nobody attending.
 Up to that call, it cannot be told from one that keeps each turn's tracks.
 
-**Test.** In `test_records_that_are_ahead.py`, `test_nor_does_the_scripts_own_code`, `test_nor_one_before_another_job_that_replaces_its_input` and one case of `test_nor_does_one_that_was_resumed` are expected to fail.
-So is one case of `test_requeued_scripts.py::test_tracks_after_each_append_end_as_they_did`.
+**Fix.** An append that finds its part already there is refused, [unless it has `exist_ok`](../records-that-are-ahead.md#the-rule-now). The word stands in the code, so a requeue has it too. The same word is needed to pass a finished job whose output Blockwork has read for the script. That ends all the cases above but one: [the script's own code before a plain job](own-code-reads-a-file-that-a-later-job-has-replaced.md).
 
-**To avoid it.** Use what the append returns, which ends with its own part.
+**Test.** In `test_records_that_are_ahead.py`, `test_nor_does_the_scripts_own_code`, `test_nor_one_before_another_job_that_replaces_its_input` and `test_nor_does_one_that_was_resumed`; and `test_requeued_scripts.py::test_tracks_after_each_append_end_as_they_did`.
