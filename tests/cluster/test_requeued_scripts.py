@@ -49,20 +49,21 @@ def test_other_nodes_go_on_from_a_result_in_the_shared_directory(slurm):  # noqa
 
 @pytest.mark.parametrize("first", ["a.nc --append", "a.nc"])
 def test_two_finished_appends_pass(slurm, first):  # noqa: F811
-    calls = [f"blockwork slurm --json -- blockwork census {one} -o all.csv;" for one in (first, "?.nc --append")]
+    calls = [f"blockwork slurm --json -- blockwork census {one} -o all.csv --exist-ok;"
+             for one in (first, "?.nc --append")]
     assert "eddies" in last_answer(slurm, "blockwork synth 4,1,64,64 --snapshots 0:2 -o a.nc;",
                                    "blockwork synth 4,1,64,64 --snapshots 2:4 -o b.nc;", *calls, AGAIN, *calls)
 
 
 @pytest.mark.long
-@pytest.mark.parametrize("last", ["first.nc", pytest.param("last.nc", marks=pytest.mark.known_issue(
-    "a-resumed-script-reads-ahead-in-a-record-of-compute"))], ids=["to one path", "to two"])
-def test_tracks_after_each_append_end_as_they_did(slurm, last):  # noqa: F811
-    calls = [f"blockwork slurm -- blockwork census {files} --append -o all.csv;"
-             f"blockwork slurm -- blockwork tracks all.csv -o {output};"
+@pytest.mark.parametrize("last, word", [("first.nc", "--exist-ok"), ("last.nc", "")], ids=["to one path", "to two"])
+def test_tracks_after_each_append_end_as_they_did(slurm, last, word):  # noqa: F811
+    """Only the last tracks are kept in the first case. In the second, the requeued script stops at its first append."""
+    calls = [f"blockwork slurm -- blockwork census {files} --append {word} -o all.csv &&"
+             f"blockwork slurm -- blockwork tracks all.csv -o {output} &&"
              for files, output in (("a.nc", "first.nc"), ("?.nc", last))]
     (slurm.dir / "length.py").write_text("import netCDF4; print(netCDF4.Dataset('first.nc').dimensions['obs'].size)")
-    length = f"{sys.executable} length.py >>lengths;"
+    turn = [*calls, "status=0 || status=$?;", f"{sys.executable} length.py >>lengths;"]
     assert last_answer(slurm, "blockwork synth 4,1,128,256 --snapshots 0:2 -o a.nc;",
-                       "blockwork synth 4,1,128,256 --snapshots 2:4 -o b.nc;", *calls, length, AGAIN,
-                       *calls, length, "uniq lengths | wc -l") == "1"
+                       "blockwork synth 4,1,128,256 --snapshots 2:4 -o b.nc;", *turn, AGAIN, *turn,
+                       "echo $status $(uniq lengths | wc -l)") == ("0 1" if word else "2 1")

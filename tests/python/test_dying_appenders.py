@@ -26,7 +26,7 @@ class Fatal:
 
 sys.stdout = Fatal()
 for day in range(3):
-    record = bw.compute(sst[[day]], PATH, append_dim="time")
+    record = bw.compute(sst[[day]], PATH, append_dim="time", exist_ok=True)
 print(record.values)
 """
 

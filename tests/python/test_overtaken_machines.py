@@ -6,7 +6,7 @@ from pathlib import Path
 import pytest
 from harness import wait_until
 from scripts import printed, resume_nodes, start_nodes
-from test_records_that_are_ahead import CENSUS
+from test_records_that_are_ahead import CENSUS, REFUSAL, WITHOUT_WORD
 from test_resuming_appends import short_record
 from test_resuming_series import HEAD, in_the_folder_of_the_jobs  # noqa: F401
 
@@ -56,10 +56,10 @@ def overtaken(jobs, body, is_resumed=False):
     ("bw.compute(sst + day, 'out.nc')", "bw.reduce(xr.load_dataarray('out.nc') + 0, 'sum')", False)],
     ids=["append", "resumed", "plain"])
 def test_a_stalled_machine_does_not_take_the_result_of_a_later_job_on_the_record(jobs, write, read, is_resumed):
-    stalled, leader = overtaken(jobs, f"""
+    stalled, leader = overtaken(jobs, f"""{WITHOUT_WORD}
 totals = []
 for day in 0, 1:
-    {write}
+    if day == 1 or not os.path.exists("mended"): {write}
     if day == 0:
         if {is_resumed}: fail_once()
         stall()
@@ -67,7 +67,8 @@ for day in 0, 1:
 overtake()
 print(*totals)""", is_resumed)
     leader.kill()
-    assert (stalled.wait(), stalled.stdout) == (1, "") and LEAVES in stalled.stderr, stalled.stderr
+    assert stalled.wait() != 0 and not stalled.stdout
+    assert LEAVES in stalled.stderr or REFUSAL in stalled.stderr, stalled.stderr
 
 
 def test_it_may_skip_a_job_that_has_only_created_its_output(jobs):
@@ -86,14 +87,15 @@ print(total)""")
 @pytest.mark.parametrize("write, read", [
     ("append(day)", "bw.open('out.nc', 'sst').shape[0]"), ("append(day)", "int(bw.reduce(sst, 'min'))"),
     (CENSUS.replace("PATH", "'l.zarr'"), "bw.open('l.zarr', 'eddy').shape[0]")], ids=["compute", "no", "census"])
-def test_a_resumed_one_passes_a_new_append_unless_it_has_opened_the_record(jobs, write, read):
+def test_a_resumed_one_passes_a_new_append_only_with_the_word(jobs, write, read):
     short_record(jobs)
-    body = f"def write(day): {write}\nwrite(0)\n"
+    body = f"def write(day): {write}\n"
+    body += f"{WITHOUT_WORD}os.path.exists('mended') or write(0)\n" if "open" in read else "write(0)\n"
     body += f"fail_once()\nstall()\nfirst = {read}" if "open" in read else f"first = {read}\nfail_once()\nstall()"
     stalled, leader = overtaken(jobs, body + "\nwrite(1)\novertake()\nprint(first)", is_resumed=True)
     leader.kill()
-    assert (stalled.wait(), stalled.stdout, LEAVES in stalled.stderr) == (
-        (1, "", True) if "open" in read else (0, "1\n", False)), stalled.stderr
+    assert (stalled.wait(), stalled.stdout, REFUSAL in stalled.stderr) == (
+        (2, "", True) if "open" in read else (0, "1\n", False)), stalled.stderr
 
 
 def paused_inside_an_append(jobs, ending):

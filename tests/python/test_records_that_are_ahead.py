@@ -1,5 +1,6 @@
-"""Blockwork computes nothing for a script from what only its later jobs have put in an output."""
+"""A script passes an append that has been made, or a job whose output it has read, only with `exist_ok`."""
 
+import subprocess
 import sys
 from pathlib import Path
 
@@ -13,7 +14,8 @@ from test_slurm import slurm, wrap  # noqa: F401
 
 import blockwork as bw
 
-REFUSAL = "has been extended since"
+REFUSAL = "has this part already"
+WITHOUT_WORD = 'append = lambda day: bw.compute(sst[day:day + 1], "out.nc", append_dim="time")\n'
 SUM = "xr.load_dataarray('out.nc').sum()"
 CALL = "bw.compute(xr.open_dataarray('out.nc', chunks={}).sum())"
 CENSUS = "bw.census([f'day{n:02}.nc' for n in range(2 * day + 2)], output='e.csv', labels=PATH, append=True)"
@@ -29,22 +31,27 @@ opened = lambda: xr.open_dataset(PATH, chunks={})
 for day in 0, 1:
     WRITE
     for way in WAYS if os.path.exists("mended") else ():
-        try:
-            eval(way)
-            print("read")
-        except bw.BadInput as error:
-            print("refused" if "has been extended since" in str(error) else error)
+        eval(way)
+        print("read")
 fail_once()
 """
 
 
 def loop(write, read):
-    return f"PATH = 'l.zarr'\nfor day in 0, 1:\n    {write}\n    print(int({read}))\nfail_once()"
+    return f"{WITHOUT_WORD}PATH = 'l.zarr'\nfor day in 0, 1:\n    {write}\n    print(int({read}))\nfail_once()"
+
+
+def assert_refused(resumed):
+    assert (resumed.returncode, resumed.stdout) == (2, "") and REFUSAL in resumed.stderr, resumed.stderr
 
 
 def assert_refused_only_while_ahead(jobs, path, write, ways):
-    fail_here(f"PATH, WAYS = {path!r}, {ways}" + EACH_WAY.replace("WRITE", write), "--dir", "job")
-    assert printed(jobs, ["resume", "job"]).splitlines() == ["refused"] * len(ways) + ["read"] * len(ways)
+    """The word is true of the script once it reads the record only after its last append."""
+    body = f"PATH, WAYS = {path!r}, {ways}" + EACH_WAY.replace("WRITE", write)
+    fail_here(body, "--dir", "job")
+    assert_refused(blockwork("resume job"))
+    Path("script.py").write_text(HEAD + body.replace('if os.path.exists("mended") else', "if day == 1 else"))
+    assert printed(jobs, ["resume", "job", "--exist-ok"]).splitlines() == ["read"] * len(ways)
 
 
 @pytest.mark.parametrize("path", ["out.nc", "out.zarr", "s3://bucket/out.zarr"])
@@ -65,24 +72,72 @@ def test_nor_in_the_outputs_of_a_census(jobs, request, path):
         "bw.open_labels(PATH, xr.open_dataset('day00.nc').u)", "bw.open(PATH)", "bw.tracks('e.csv', 'tracks.nc')"])
 
 
-@pytest.mark.known_issue("a-resumed-script-reads-ahead-in-a-record-of-compute")
 @pytest.mark.parametrize("write, read", [("append(day)", SUM), (CENSUS, ROWS)], ids=["compute", "census"])
 def test_nor_does_the_scripts_own_code(jobs, write, read):
     short_record(jobs)
-    failed = fail_here(loop(write, read), "--dir", "job")
-    resumed = blockwork("resume job")
-    assert resumed.returncode != 0 or resumed.stdout == failed.stdout
+    fail_here(loop(write, read), "--dir", "job")
+    assert_refused(blockwork("resume job"))
 
 
-def resumed_on_a_record(jobs, body, on_nodes):
+@pytest.mark.parametrize("write, read, length", [
+    ("append(day)", SUM, "bw.open('out.nc', 'sst').shape[0]"), (CENSUS, ROWS, "bw.open(PATH, 'eddy').shape[0] // 2")],
+    ids=["compute", "census"])
+def test_one_that_skips_its_finished_parts_needs_no_word(jobs, write, read, length):
+    def body(first):
+        return (f"{WITHOUT_WORD}PATH = 'l.zarr'\nfor day in range({first}, 3):\n    {write}\n    print(int({read}))\n"
+                "    if day == 1: fail_once()")
+
+    short_record(jobs)
+    failed = fail_here(body(0), "--dir", "job")
+    assert_refused(blockwork("resume job"))
+    Path("script.py").write_text(HEAD + body(length))
+    resumed = printed(jobs, ["resume", "job"])
+    subprocess.run("rm -rf out.nc e.csv l.zarr", shell=True, check=True)
+    Path("script.py").write_text(HEAD + body(0))
+    whole = jobs.spawn([sys.executable, "script.py", "--processes", "1"], jobs.folder)
+    assert (whole.wait(), whole.stdout) == (0, failed.stdout + resumed)
+
+
+def test_a_census_with_nothing_new_needs_the_word(jobs):
+    record = short_record(jobs)
+    record.run(0, 2)
+    record.assert_refuses("--exist-ok", 0, 2)
+    record.run(0, 2, "--append --exist-ok")
+    catalog, links, labels = record.names
+    outputs = dict(output=catalog, links=links, labels=labels, append=True, processes=1)
+    with pytest.raises(bw.BadInput, match="exist_ok=True"):
+        bw.census(record.files[:2], **outputs)
+    assert bw.census(record.files[:2], **outputs, exist_ok=True).snapshot.max() == 1
+    record.assert_reaches(2)
+
+
+def test_so_does_a_plain_census_that_an_append_has_followed(jobs):
+    short_record(jobs)
+    failed = fail_here(loop(CENSUS.replace("append=True", "append=day > 0"), "0").replace(
+        "print(int(0))", f"day or print({ROWS})"), "--dir", "job")
+    assert failed.stdout
+    assert_refused(blockwork("resume job"))
+
+
+def test_the_command_is_resumed_without_it_although_it_has_published(jobs):
+    record = short_record(jobs)
+    record.run(0, 2)
+    job = record.start(0, 3)
+    job.outcome()
+    assert blockwork("resume", job.dir).returncode == 0
+    record.assert_reaches(3)
+
+
+def resumed_on_a_record(jobs, body, on_nodes, *options):
+    body = WITHOUT_WORD + body
     bw.compute(xr.DataArray([1.], {"time": [0]}, name="sst"), "out.nc", append_dim="time", processes=1).close()
     if not on_nodes:
         fail_here(body, "--dir", "job")
-        return [jobs.spawn([BLOCKWORK, "resume", "job"], jobs.folder / "job")]
+        return [jobs.spawn([BLOCKWORK, "resume", "job", *options], jobs.folder / "job")]
     Path("script.py").write_text(HEAD + body)
     assert {node.wait() for node in start_nodes(jobs)} == {1}
     Path("mended").touch()
-    return resume_nodes(jobs)
+    return resume_nodes(jobs, *options)
 
 
 @pytest.mark.parametrize("before, after, on_nodes", [
@@ -95,7 +150,6 @@ def test_nor_a_call_before_the_first_append(jobs, before, after, on_nodes):
     assert any(one.wait() == 2 and REFUSAL in one.stderr for one in resumed), [one.stderr for one in resumed]
 
 
-@pytest.mark.known_issue("a-resumed-script-reads-ahead-in-a-record-of-compute")
 @pytest.mark.parametrize("write, name", [(CENSUS, "eddy"), ("bw.compute(sst + day, PATH)", "sst")],
                          ids=["census", "plain"])
 def test_nor_one_before_another_job_that_replaces_its_input(jobs, write, name):
@@ -105,7 +159,36 @@ def test_nor_one_before_another_job_that_replaces_its_input(jobs, write, name):
     Path("mended").unlink()
     failed = fail_here(head + f"print(int({read}))\nwrite(1)\nprint(int({read}))\nfail_once()", "--dir", "job")
     resumed = blockwork("resume job")
-    assert resumed.returncode != 0 or resumed.stdout == failed.stdout
+    assert failed.stdout and resumed.returncode == 2 and "--exist-ok" in resumed.stderr, resumed.stderr
+
+
+@pytest.mark.parametrize("on_nodes", [False, True])
+def test_the_word_passes_such_a_job_if_what_was_read_does_not_matter(jobs, on_nodes):
+    body = """
+shape = bw.open("out.nc", "sst").shape
+bw.compute(sst[:1] + 4, "out.nc")
+total = int(bw.reduce(sst, "sum"))
+fail_once()
+print(*shape, total)"""
+    resumed = resumed_on_a_record(jobs, body, on_nodes)
+    assert all(one.wait() == 2 and "the program has read" in one.stderr for one in resumed), resumed[0].stderr
+    assert printed(jobs, *(["resume", name, "--exist-ok"] for name in ("ab" if on_nodes else ["job"]))) == "1 9\n"
+
+
+def test_so_does_a_new_run_on_the_earlier_file(jobs):
+    body = f"first = int({CALL})\nbw.compute(sst + 1, 'out.nc')\nfail_once()\nprint(first)"
+    resumed, = resumed_on_a_record(jobs, body, on_nodes=False)
+    assert resumed.wait() == 2, resumed.stderr
+    bw.compute(xr.DataArray([1.], {"time": [0]}, name="sst"), "out.nc", processes=1).close()
+    anew = jobs.spawn([sys.executable, "script.py", "--processes", "1"], jobs.folder)
+    assert (anew.wait(), anew.stdout) == (0, "1\n"), anew.stderr
+
+
+@pytest.mark.known_issue("own-code-reads-a-file-that-a-later-job-has-replaced")
+def test_nothing_shows_that_the_scripts_own_code_has_read_it(jobs):
+    body = f"first = int({SUM})\nbw.compute(sst + 1, 'out.nc')\nfail_once()\nprint(first)"
+    resumed, = resumed_on_a_record(jobs, body, on_nodes=False)
+    assert resumed.wait() != 0 or resumed.stdout == "1\n"
 
 
 @pytest.mark.parametrize("on_nodes", [False, True])
@@ -115,21 +198,18 @@ for day in range(bw.open("out.nc", "sst").shape[0], 3):
     total = int({CALL})
     if day == 2: fail_once()
     append(day)
-append(0)
-append(2)
 print(total)""", on_nodes)
     assert all(one.wait() == 0 for one in resumed), [one.stderr for one in resumed]
     assert "".join(one.stdout for one in resumed) == "3\n"
 
 
-@pytest.mark.known_issue("a-resume-that-reads-only-the-old-part-is-refused")
 def test_or_read_only_its_old_part(jobs):
     resumed, = resumed_on_a_record(jobs, """
 bw.compute(sst, "other.nc", append_dim="time")
 first = int(bw.reduce(xr.open_dataarray("out.nc", chunks={})[:1], "sum"))
 append(1)
 fail_once()
-print(first)""", on_nodes=False)
+print(first)""", False, "--exist-ok")
     assert (resumed.wait(), resumed.stdout) == (0, "1\n"), resumed.stderr
 
 
@@ -137,26 +217,25 @@ print(first)""", on_nodes=False)
 def test_what_an_append_returns_may_be_used(jobs, request, path):
     if "://" in path:
         request.getfixturevalue("s3")
-    fail_here(loop(f"so_far = bw.compute(sst[:2] if day == 0 else sst[2:], {path!r}, append_dim='time')",
-                   "bw.reduce(2 * so_far.copy(), 'sum') + bw.compute(so_far.max())"), "--dir", "job")
+    fail_here(loop(f"so_far = bw.compute(sst[:2] if day == 0 else sst[2:], {path!r}, append_dim='time', "
+                   "exist_ok=True)", "bw.reduce(2 * so_far.copy(), 'sum') + bw.compute(so_far.max())"), "--dir", "job")
     assert printed(jobs, ["resume", "job", "--unchanged"]) == "8\n24\n"
 
 
-@pytest.mark.parametrize("write, read", [("append(day); append(0)", CALL),
+@pytest.mark.parametrize("write, read", [("append(day)", CALL),
                                          (CENSUS, "bw.tracks('e.csv', 'tracks.nc').sizes['obs']")],
                          ids=["compute", "tracks"])
-def test_nothing_is_refused_while_no_later_append_has_been_made(jobs, write, read):
+def test_the_word_is_true_while_no_later_append_has_been_made(jobs, write, read):
     short_record(jobs)
     failed = fail_here(loop(write, read).replace("\nfail_once", "\n    fail_once"), "--dir", "job")
-    first, second = printed(jobs, ["resume", "job"]).split()
+    first, second = printed(jobs, ["resume", "job", "--exist-ok"]).split()
     assert first == failed.stdout.strip() and int(second) > int(first)
     for options in "", "--from-start":
         again = blockwork("resume job", options)
         assert (again.returncode, again.stdout) == (2, "") and (options or REFUSAL in again.stderr), again.stderr
 
 
-@pytest.mark.known_issue("a-resume-that-repeats-an-early-part-is-refused")
-def test_nor_if_the_script_has_only_repeated_an_early_part(jobs):
+def test_or_if_the_script_has_only_repeated_an_early_part(jobs):
     bw.compute(xr.DataArray([1., 2], {"time": [0, 1]}, name="sst"), "out.nc", append_dim="time", processes=1).close()
     fail_here(f"append(0)\nprint(int({CALL}))\nfail_once()", "--dir", "job")
     assert printed(jobs, ["resume", "job"]) == "3\n"
@@ -167,15 +246,14 @@ def test_a_resume_does_not_read_what_another_has_added_since_its_idle_append(job
         bw.compute(xr.DataArray([1.], {"time": [day]}, name="sst"), "out.nc", append_dim="time", processes=1).close()
 
     append(0)
-    fail_here("append(0)\nprint(int(bw.reduce(bw.open('out.nc', 'sst'), 'sum')))\nfail_once()", "--dir", "job")
+    fail_here("print(int(bw.reduce(append(0), 'sum')))\nfail_once()", "--dir", "job")
     append(1)
-    resumed = blockwork("resume job")
-    assert (resumed.returncode, resumed.stdout) == (2, "") and REFUSAL in resumed.stderr, resumed.stderr
+    assert printed(jobs, ["resume", "job"]) == "1\n"
 
 
 @pytest.mark.long
 def test_a_machine_that_is_slow_to_come_to_the_first_append_does_not_read_ahead(jobs):
-    Path("script.py").write_text(HEAD + f"""
+    Path("script.py").write_text(HEAD + WITHOUT_WORD + f"""
 import time
 try:
     os.mkdir("first")
@@ -238,16 +316,16 @@ print(first)""")
     wait_until(Path("replaced").exists, lambda: [node.stderr for node in nodes])
     stalled, leader = sorted(nodes, key=lambda node: node.process.pid == int(Path("leader").readlink().name))
     leader.kill()
-    assert (stalled.wait(), stalled.stdout) == (1, "") and "leaves the program to them" in stalled.stderr
+    assert stalled.wait() != 0 and not stalled.stdout
+    assert "leaves the program to them" in stalled.stderr or REFUSAL in stalled.stderr, stalled.stderr
 
 
 @pytest.mark.long
 @pytest.mark.parametrize("beginning", [
     "bw.reduce(sst, 'max'); fail_once(); append(0)",
-    pytest.param("append(0); fail_once()", marks=pytest.mark.known_issue(
-        "a-resumed-script-reads-ahead-in-a-record-of-compute"))], ids=["after a new job", "before any"])
+    "os.path.exists('out.nc') or append(0); fail_once()"], ids=["after a new job", "before any"])
 def test_nor_does_one_that_was_resumed(jobs, beginning):
-    Path("script.py").write_text(HEAD + f"""
+    Path("script.py").write_text(HEAD + WITHOUT_WORD + f"""
 import time
 {beginning}
 try:
@@ -267,7 +345,8 @@ print(first)""")
     wait_until(Path("replaced").exists, lambda: [node.stderr for node in nodes])
     stalled, leader = sorted(nodes, key=lambda node: node.process.pid == int(Path("leader").readlink().name))
     leader.kill()
-    assert (stalled.wait(), stalled.stdout) == (1, "") and "leaves the program to them" in stalled.stderr
+    assert stalled.wait() != 0 and not stalled.stdout
+    assert REFUSAL in stalled.stderr or "leaves the program to them" in stalled.stderr, stalled.stderr
 
 
 def test_jobs_on_what_appends_return_are_computed_again_on_separate_machines(jobs):

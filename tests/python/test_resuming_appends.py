@@ -16,7 +16,7 @@ def script_for(record, first_appends=False):
     return f"""
 def census(first, end, append=True):
     table = bw.census([f"day{{day:02}}.nc" for day in range(first, end)], output="{catalog}", links="{links}",
-                      labels="{labels}", append=append)
+                      labels="{labels}", append=append, exist_ok=True)
     return int(table.snapshot.max())
 
 ends = [census(0, 2, {first_appends}), census(1, 3), census(1, 3), census(0, 5)]
@@ -57,7 +57,8 @@ def test_and_although_each_append_draws_the_map_anew(jobs, is_deleted):
     short_record(jobs)
     failed = fail_here("""
         for end in 2, 4:
-            print(len(bw.census([f"day{day:02}.nc" for day in range(end)], output="e.csv", map="map.png", append=True)))
+            print(len(bw.census([f"day{day:02}.nc" for day in range(end)], output="e.csv", map="map.png", append=True,
+                                exist_ok=True)))
         fail_once()
     """, "--dir", "job")
     last = Path("map.png").read_bytes()
@@ -107,8 +108,9 @@ def test_no_call_reads_an_output_that_is_still_ahead_of_the_script(jobs, call, a
         fail_once()
     """, "--dir", "job")
     resumed = blockwork("resume job")
-    assert (resumed.returncode, resumed.stdout) == ((2, "") if after == 2 else (0, failed.stdout)), resumed.stderr
-    assert ("has been extended since" in resumed.stderr) == (after == 2)
+    assert (resumed.returncode, resumed.stdout) == (2, "") and "has this part already" in resumed.stderr, resumed.stderr
+    if after == 4:  # only then is the word true
+        assert printed(jobs, ["resume", "job", "--exist-ok"]) == failed.stdout
 
 
 def test_another_record_with_the_same_days_is_not_taken_for_the_scripts_own(jobs):
@@ -142,7 +144,7 @@ def test_a_node_appends_nothing_if_nothing_is_new(jobs, start_node):
     record = short_record(jobs)
     record.run(0, 2)
     record.run(1, 3)
-    node = start_node("a", [BLOCKWORK, *words(*record.words(1, 3), "--append")], machines=1, processes=1)
+    node = start_node("a", [BLOCKWORK, *words(*record.words(1, 3), "--append --exist-ok")], machines=1, processes=1)
     assert node.wait() == 0 and "appending 0 " in node.stderr, node.stderr
 
 

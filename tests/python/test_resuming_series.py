@@ -18,7 +18,7 @@ import blockwork as bw
 HEAD = """
 import contextlib, os, pathlib, blockwork as bw, xarray as xr
 sst = xr.DataArray([1., 2, 6], {"time": [0, 1, 2]}, name="sst")
-append = lambda day: bw.compute(sst[day:day + 1], "out.nc", append_dim="time")
+append = lambda day: bw.compute(sst[day:day + 1], "out.nc", append_dim="time", exist_ok=True)
 
 def fail_once():
     if not os.path.exists("mended"):
@@ -92,7 +92,8 @@ def test_so_it_is_on_separate_machines_although_a_job_lies_between_its_appends(j
 def test_an_append_with_nothing_new_gives_the_record_on_a_pool_and_on_one_of_two_nodes(jobs):
     sst = xr.DataArray([1., 2, 6], {"time": [0, 1, 2]}, name="sst")
     bw.compute(sst, "out.nc", append_dim="time", processes=1).close()
-    xr.testing.assert_equal(bw.compute(sst, "out.nc", append_dim="time", pool=start_pool(jobs, 2).dir), sst)
+    xr.testing.assert_equal(bw.compute(sst, "out.nc", append_dim="time", exist_ok=True, pool=start_pool(jobs, 2).dir),
+                            sst)
     Path("script.py").write_text(HEAD + END)
     nodes = start_nodes(jobs)
     assert [node.wait() for node in nodes] == [0, 0] and "".join(node.stdout for node in nodes) == "[1.0, 2.0, 6.0]\n"
