@@ -9,7 +9,8 @@ import zlib
 
 
 @contextlib.contextmanager
-def serving(folder, answers_head=True, compresses_from_bytes=None, otherwise=None, fault=lambda path: None):
+def serving(folder, answers_head=True, compresses_from_bytes=None, otherwise=None, fault=lambda path: None,
+            gives_dates=False):
     """Gives its URL. `otherwise` is the contents of any chunk of Zarr 2 that has no file.
 
     `fault(path)` may give a status to answer with, or a function that gives what to send of a reply that has no
@@ -30,6 +31,8 @@ def serving(folder, answers_head=True, compresses_from_bytes=None, otherwise=Non
             if body is None or (self.command == "HEAD" and not answers_head):
                 return self.reply(404, {}, b"")
             headers = {"ETag": f'"{zlib.crc32(body)}"'}
+            if gives_dates and path.is_file():
+                headers["Last-Modified"] = self.date_time_string(path.stat().st_mtime)
             if not (asked := re.fullmatch(r"bytes=(\d+)-(\d+)", self.headers.get("Range", ""))):
                 return self.reply(200, headers, body)
             first, last = int(asked[1]), min(int(asked[2]), len(body) - 1)

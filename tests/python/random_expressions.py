@@ -1,5 +1,6 @@
 """Random lazy expressions of xarray, and random ways to group them."""
 
+import blockwork as bw
 import numpy as np
 import xarray as xr
 from xarray.groupers import BinGrouper, SeasonGrouper, SeasonResampler, TimeResampler, UniqueGrouper
@@ -26,8 +27,8 @@ def opened_ocean(random, folder):
         case _:
             for first in range(0, sizes["time"], 9):
                 sea.isel(time=slice(first, first + 9)).to_netcdf(folder / f"{first:02}.nc")
-            return xr.open_mfdataset(str(folder / "*.nc"))
-    return xr.open_dataset(path, chunks=pick(random, [None, {}, chunks, chunks]))
+            return bw.open_dataset(str(folder / "*.nc"))
+    return bw.open_dataset(path, chunks=pick(random, [None, {}, chunks, chunks]))
 
 
 def _named(function, name):

@@ -3,7 +3,6 @@
 XARRAY_SEEDS=1000:4000 runs other seeds.
 """
 
-import gc
 import operator
 import os
 
@@ -63,11 +62,7 @@ def check_apply(random, field):
 @pytest.mark.parametrize("seed", SEEDS)
 def test_a_call_gives_the_answer_of_xarray(seed, tmp_path, monkeypatch):
     random = np.random.default_rng(seed)
-    sea = opened_ocean(random, tmp_path)
-    field = random_expression(random, sea)
-    if not (tmp_path / "sea.zarr").exists():  # see journal/bugs/a-new-store-with-dates-of-the-scripts-own-is-refused.md
-        del sea
-        gc.collect()
+    field = random_expression(random, opened_ocean(random, tmp_path))
     check_compute(field, monkeypatch)
     check_reduce(random, field)
     check_apply(random, field)

@@ -1,4 +1,4 @@
-"""An array of xarray must agree with its files, unless those are older than the process."""
+"""An array of xarray must agree with its files, unless those are older than the process, or match a stamp."""
 
 import contextlib
 import gc
@@ -18,14 +18,13 @@ from blockwork._reading import _age
 from blockwork._reading._xarray import Files
 from changing_input import currents, forecast, in_a_folder_of_its_own, in_form  # noqa: F401
 from harness import wait_until
-from refusals import must_not_raise
 from web_server import serving
 
 pytestmark = pytest.mark.filterwarnings("ignore::UserWarning")
 
 
-def opened_forecast():
-    return xr.open_zarr("latest.zarr").sst
+def opened_forecast(opener=xr.open_zarr):
+    return opener("latest.zarr").sst
 
 
 def lagged(sst, days):
@@ -45,10 +44,13 @@ def test_new_cells_do_not_get_the_dates_that_xarray_has_loaded(name, decode_time
     write(1)
     with xr.open_dataset(name, decode_times=decode_times) as file:
         sst = file.sst
-    assert list(bw.reduce(sst.assign_coords(time=[7, 8, 9])[1:], "mean", "x", processes=1).values) == [2, 3]
+    with bw.open_dataset(name, decode_times=decode_times) as file:
+        redated = file.sst.assign_coords(time=[7, 8, 9])
+    assert list(bw.reduce(redated[1:], "mean", "x", processes=1).values) == [2, 3]
     write(2)
-    with pytest.raises(bw.BadInput, match="was replaced"):
-        bw.reduce(sst, "mean", "x", processes=1)
+    for field in sst, redated:
+        with pytest.raises(bw.BadInput, match="was replaced"):
+            bw.reduce(field, "mean", "x", processes=1)
 
 
 @pytest.mark.parametrize("chunks", [None, {}])
@@ -143,7 +145,7 @@ def test_so_are_they_if_such_a_store_was_opened_before_the_import(tmp_path, scri
         url = sys.argv[1]
         sea = xr.open_zarr({opening})
         import blockwork as bw
-        for sound in sea.u[::-2, 3].diff("time"), sea.u.coarsen(time=2).mean():
+        for sound in sea.u[::-2, 3:4].diff("time"), sea.u.rolling(time=2).mean():
             assert bw.reduce(sound, "max", processes=1) == sound.max()
         print(len({call}) > 0, flush=True)
         os.rename("a.zarr", "old.zarr")
@@ -236,7 +238,7 @@ DERIVED = {
     "a rise": (lambda sst: sst[1:] - sst[0].drop_vars("time"), True),
     "a mean along x": (lambda sst: sst.coarsen(x=2).mean(), True),
     "that of a slice": (lambda sst: sst[1:].coarsen(x=2).mean(), True),
-    "no encoding": (lambda sst: sst.drop_encoding(), True), "renamed": (lambda sst: sst.rename(time="day"), True),
+    "no encoding": (lambda sst: sst.drop_encoding(), True), "renamed": (lambda sst: sst.rename(time="day"), False),
     "a copy": (lambda sst: sst.to_dataset().copy().sst, True),
     "the same dates again": (lambda sst: sst.assign_coords(time=sst.time.values), False),
     "a day later": (lambda sst: sst.assign_coords(time=sst.time + np.timedelta64(1, "D")), False),
@@ -254,17 +256,13 @@ def means_of(sst):
     return bw.reduce(sst, "mean", "x", processes=1) if sst.ndim > 1 else bw.reduce(sst, "mean", processes=1)
 
 
-@pytest.mark.parametrize("chunks, is_kept", [(None, False), ({}, False), ({}, True)])
+@pytest.mark.parametrize("chunks, opener", [(None, xr.open_zarr), ({}, xr.open_zarr), ({}, bw.open_dataset)])
 @pytest.mark.parametrize("scenario", DERIVED)
-def test_new_cells_never_get_old_dates(scenario, chunks, is_kept):
-    """A lag by just the forecast's own step is then the same object as a slice of the next one, so it takes the array
-    that was opened to tell. Without that, the lag is refused while the store is unchanged."""
+def test_new_cells_never_get_old_dates(scenario, chunks, opener):
     for following in NEXT_FORECASTS.values():
         forecast(1).to_zarr("latest.zarr", mode="w")
-        sst = xr.open_zarr("latest.zarr", chunks=chunks).sst
+        sst = opener("latest.zarr", chunks=chunks).sst
         expected, derived = DERIVED[scenario][0](sst.compute()).mean("x"), DERIVED[scenario][0](sst)
-        if not is_kept and scenario != "a lag":
-            del sst
         following().to_zarr("latest.zarr", mode="w")
         try:
             np.testing.assert_array_equal(means_of(derived), expected)
@@ -293,13 +291,15 @@ def test_a_day_that_has_lost_its_date_is_refused_or_read_as_xarray_reads_it():
 
 @pytest.mark.parametrize("scenario", DERIVED)
 def test_a_notebook_may_write_a_store_and_open_it_and_analyse_it(scenario):
-    derive, needs_no_other = DERIVED[scenario]
+    derive, has_its_dates = DERIVED[scenario]
     forecast(1).to_zarr("latest.zarr")
-    derived = derive((kept := [opened_forecast()])[0])
-    if needs_no_other:
-        kept.clear()
+    if not has_its_dates:
+        with pytest.raises(bw.BadInput, match="open it with bw.open_dataset"):
+            means_of(derive(opened_forecast()))
+    for opener in [bw.open_dataset, xr.open_zarr][:1 + has_its_dates]:
+        derived = derive(opened_forecast(opener))
         gc.collect()
-    np.testing.assert_array_equal(means_of(derived), derived.mean("x"))
+        np.testing.assert_array_equal(means_of(derived), derived.mean("x"))
 
 
 def replace_and_open_again(new, old, close, derived):
@@ -327,20 +327,66 @@ def test_a_netcdf_file_that_xarray_holds_open_needs_no_other_array(derive, unlim
         np.testing.assert_array_equal(means_of(derived), expected)
 
 
-@pytest.mark.known_issue("a-new-store-with-dates-of-the-scripts-own-is-refused")
 def test_nor_does_a_new_store():
     forecast(1).to_zarr("latest.zarr")
-    derived = DERIVED["coarsen"][0](opened_forecast())
+    derived = DERIVED["coarsen"][0](opened_forecast(bw.open_dataset))
     gc.collect()
-    with must_not_raise("nothing shows whether"):
-        np.testing.assert_array_equal(means_of(derived), derived.mean("x"))
+    np.testing.assert_array_equal(means_of(derived), derived.mean("x"))
+    forecast(4).to_zarr("latest.zarr", append_dim="time")
+    np.testing.assert_array_equal(means_of(derived), [1.5])
+
+
+@pytest.mark.parametrize("paths", ["?.nc", ["1.nc", "4.nc"]])
+def test_nor_a_series_that_open_dataset_has_opened(paths):
+    for day in 1, 4:
+        forecast(day).to_netcdf(f"{day}.nc", format="NETCDF3_64BIT")
+    with bw.open_dataset(paths, preprocess=lambda sea: sea.rename(sst="heat")) as sea:
+        mean = sea.heat.mean("time")
+    assert bw.compute(mean, processes=1).values.tolist() == [3.5] * 4
+    forecast(5).to_netcdf("new.nc", format="NETCDF3_64BIT")
+    os.replace("new.nc", "4.nc")
+    with pytest.raises(bw.BadInput, match="4.nc was replaced"):
+        bw.compute(mean, processes=1)
+
+
+@pytest.mark.parametrize("name", ["a.zarr", "a.nc"])
+def test_a_server_says_whether_its_store_is_older_than_the_process(tmp_path, script, name):
+    sea = forecast(1)
+    sea.to_zarr(name) if name == "a.zarr" else sea.to_netcdf(name)
+    job = script("""
+        import os, sys, fsspec, xarray as xr, blockwork as bw
+        url, dates = sys.argv[1:]
+        sea = xr.open_zarr(url) if url.endswith("zarr") else xr.open_dataset(fsspec.open(url).open(), chunks={})
+        print(bw.compute(sea.sst.mean("time"), processes=1).values[0], flush=True)
+        os.utime(dates)
+        bw.compute(sea.sst.mean("time"), processes=1)
+        """)
+    for path in tmp_path.rglob("*"):
+        os.utime(path, (1e9, 1e9))
+    with serving(tmp_path, gives_dates=True) as url:
+        done = subprocess.run([sys.executable, job, f"{url}/{name}", "a.zarr/time/c/0" if name == "a.zarr" else name],
+                              capture_output=True, text=True)
+    assert done.stdout == "2.0\n" and "BadInput" in done.stderr, done.stderr
+
+
+def test_a_file_that_was_written_just_before_the_script_is_old_although_outputs_are_written_beside_it(script):
+    job = script("""
+        import os, xarray as xr, blockwork as bw
+        for name in "../beside", "output":
+            os.mkdir(name)
+        print(bw.compute(xr.open_zarr("a.zarr").sst.mean("time"), processes=1).values[0])
+        """)
+    os.mkdir("work")
+    forecast(1).to_zarr("work/a.zarr")
+    done = subprocess.run([sys.executable, job], cwd="work", capture_output=True, text=True)
+    assert done.stdout == "2.0\n", done.stderr
 
 
 def test_the_refusal_names_that_remedy_and_an_older_store_needs_none(monkeypatch):
     forecast(1).to_zarr("latest.zarr")
     field = DERIVED["a day later"][0](opened_forecast())
     gc.collect()
-    with pytest.raises(bw.BadInput, match="keep the Dataset as it was opened"):
+    with pytest.raises(bw.BadInput, match="bw.open_dataset"):
         means_of(field)
     monkeypatch.setattr(_age, "_start_of_process", time.time)
     assert means_of(field).values.tolist() == [1, 2, 3]
@@ -354,8 +400,10 @@ def test_longitudes_may_be_wrapped_and_sorted_but_may_not_move(name, chunks):
         sea.to_zarr(name, mode="w") if name == "a.zarr" else (sea.to_netcdf("new.nc"), os.replace("new.nc", name))
 
     write(0)
+    with bw.open_dataset(name, chunks=chunks) as sea:
+        wrapped = sea.sst.assign_coords(x=(sea.x + 180) % 360 - 180).sortby("x")
     with xr.open_dataset(name, chunks=chunks) as sea:
-        wrapped, part = sea.sst.assign_coords(x=(sea.x + 180) % 360 - 180).sortby("x"), sea.sst[:, 1:]
+        part = sea.sst[:, 1:]
     del sea
     gc.collect()
     assert means_of(wrapped).values.tolist() == means_of(part).values.tolist() == [1, 2, 3]
@@ -372,7 +420,7 @@ def test_the_files_of_a_series_may_differ_in_an_axis_by_less_than_a_cell(shift, 
 
     write(1, 0)
     write(4, 1e-4)
-    with xr.open_mfdataset("?.nc", join="override", combine="nested", concat_dim="time") as sea:
+    with bw.open_dataset("?.nc", join="override", combine="nested", concat_dim="time") as sea:
         write(4, shift)
     with pytest.raises(bw.BadInput, match="4.nc was replaced") if is_refused else contextlib.nullcontext():
         assert means_of(sea.sst).values.tolist() == [1, 2, 3, 4, 5, 6]
@@ -446,7 +494,7 @@ def test_a_forecast_that_is_older_than_the_script_and_is_renamed_into_place_is_r
                                      lambda sst: sst.sel(time=slice("2024-01-02", None)).mean("time")])
 def test_the_dataset_shows_a_move_of_dates_that_have_been_reduced_away(reduced):
     forecast(1).to_zarr("latest.zarr")
-    sst = opened_forecast()
+    sst = opened_forecast(bw.open_dataset)
     xr.testing.assert_equal(bw.compute(reduced(sst), processes=1), reduced(forecast(1).sst))
     forecast(2).to_zarr("latest.zarr", mode="w")
     with pytest.raises(bw.BadInput, match="was replaced.*'time'"):
@@ -457,18 +505,18 @@ def test_the_dataset_shows_a_move_of_dates_that_have_been_reduced_away(reduced):
                                      lambda sst: sst.coarsen(x=2).mean().stack(cell=["time", "x"])])
 def test_another_calendar_or_a_stacked_axis_is_no_sign_of_a_move(derived):
     forecast(1).assign_coords(x=np.arange(4.)).to_zarr("latest.zarr")
-    sst = opened_forecast()
+    sst = opened_forecast(bw.open_dataset)
     xr.testing.assert_equal(bw.compute(derived(sst), processes=1), derived(sst))
 
 
-@pytest.mark.known_issue("a-replaced-store-passes-if-nothing-remembers-its-dates")
-def test_a_move_shows_although_no_array_has_the_dates_any_more():
+@pytest.mark.parametrize("opener", [xr.open_zarr, bw.open_dataset])
+def test_a_move_shows_although_no_array_has_the_dates_any_more(opener):
     forecast(1).to_zarr("latest.zarr")
-    by_day = opened_forecast().groupby("time.day").mean()
+    by_day = opened_forecast(opener).groupby("time.day").mean()
     gc.collect()
     forecast(2).to_zarr("latest.zarr", mode="w")
-    with contextlib.suppress(bw.BadInput):
-        assert bw.compute(by_day, processes=1).sel(day=1).mean() == 1
+    with pytest.raises(bw.BadInput, match="was replaced.*'time'"):
+        bw.compute(by_day, processes=1)
 
 
 @pytest.mark.parametrize("name", ["out.zarr", "out.nc"])

@@ -1,4 +1,4 @@
-"""A pool accepts and refuses the same lazy arrays as the client, which alone has the Datasets that they came from."""
+"""A pool accepts and refuses the same lazy arrays as the client, which alone has their stamps and handles."""
 
 import gc
 import importlib
@@ -29,9 +29,9 @@ def january(sea):
     return sea.sst.sel(time="2021-01").mean("time")
 
 
-def test_the_kept_dataset_shows_that_a_store_has_moved_on():
+def test_the_clients_stamp_shows_that_a_store_has_moved_on():
     publish("2021-01-04")
-    sea = xr.open_zarr("sst.zarr")
+    sea = bw.open_dataset("sst.zarr")
     assert bw.compute(january(sea)).values.tolist() == [1] * 4
     publish("2021-02-01")
     with pytest.raises(bw.BadInput, match="was replaced"):
@@ -51,7 +51,7 @@ def move_in_place():
 @pytest.mark.parametrize("is_old", [False, True])
 def test_so_is_one_refused_that_moves_on_while_the_call_waits(monkeypatch, is_old, move):
     publish("2021-01-04")
-    sea = xr.open_zarr("sst.zarr")
+    sea = bw.open_dataset("sst.zarr")
     if is_old:
         monkeypatch.setattr(_age, "_start_of_process", time.time)
     assert bw.compute(january(sea)).values.tolist() == [1] * 4
@@ -64,11 +64,9 @@ def test_so_is_one_refused_that_moves_on_while_the_call_waits(monkeypatch, is_ol
 @pytest.mark.parametrize("path", ["sst.zarr", "sst.nc"])
 def test_the_script_may_change_the_coordinates_of_a_new_one(path, derive):
     publish("2021-01-04", path)
-    kept = [xr.open_dataset(path, chunks={})]
-    derived = derive(kept[0].sst)
-    if path == "sst.nc":  # whose handle remembers them
-        kept.clear()
-        gc.collect()
+    opener = xr.open_dataset if path == "sst.nc" else bw.open_dataset  # the handle of a file remembers them
+    derived = derive(opener(path, chunks={}).sst)
+    gc.collect()
     xr.testing.assert_equal(bw.compute(derived), derived)
 
 

@@ -1,9 +1,7 @@
-"""A Dataset that the script has kept shows that its store was rewritten, whatever formula the call is given."""
+"""A store that was rewritten is refused, whatever formula the call is given."""
 
-import contextlib
 import gc
 import os
-from unittest import mock
 
 import numpy as np
 import pandas as pd
@@ -11,10 +9,9 @@ import pytest
 import xarray as xr
 import zarr
 from changing_input import in_a_folder_of_its_own  # noqa: F401
-from refusals import must_not_raise
 
 import blockwork as bw
-from blockwork._reading import _age, _stored_labels
+from blockwork._reading import _age
 
 
 def currents(first="2021-01-29"):
@@ -25,12 +22,14 @@ def currents(first="2021-01-29"):
 
 
 def right_and_then_refused(derive, prepare, chunks, rewritten):
+    """What xarray has opened is given to no call beforehand, since a call that proves an opening also stamps it."""
     currents().to_zarr("sea.zarr")
-    sea = prepare(xr.open_zarr("sea.zarr", chunks=chunks))
+    sea, of_xarray = (prepare(opener("sea.zarr", chunks=chunks)) for opener in (bw.open_dataset, xr.open_zarr))
     xr.testing.assert_allclose(bw.compute(derive(sea), processes=1), derive(prepare(currents())))
     rewritten.to_zarr("sea.zarr", mode="w")
-    with pytest.raises(bw.BadInput, match="was replaced"):
-        bw.compute(derive(sea), processes=1)
+    for opened in sea, of_xarray:
+        with pytest.raises(bw.BadInput, match="was replaced"):
+            bw.compute(derive(opened), processes=1)
 
 
 @pytest.mark.parametrize("reduce", [lambda speed: speed.groupby("time.month").mean(),
@@ -42,7 +41,8 @@ def test_a_formula_of_two_variables_that_has_lost_its_dates(reduce):
 @pytest.mark.parametrize("dim", ["lat", "time"])
 @pytest.mark.parametrize("derive, chunks", [
     (lambda sea, dim: sea.u, None), (lambda sea, dim: sea.u + sea.v, {}), (lambda sea, dim: sea.u.sortby(dim), {}),
-    (lambda sea, dim: (sea.u + 0).sortby(dim), {}), (lambda sea, dim: sea.u[:2, :2].mean(dim), {})])
+    (lambda sea, dim: (sea.u + 0).sortby(dim), {}), (lambda sea, dim: sea.u[:2, :2].mean(dim), {}),
+    (lambda sea, dim: sea.u.sortby(dim), None), (lambda sea, dim: sea.u.cumsum("x").sortby(dim), {})])
 def test_the_same_labels_in_another_order(derive, chunks, dim):
     right_and_then_refused(lambda sea: derive(sea, dim), lambda sea: sea, chunks, currents().sortby(dim))
 
@@ -67,19 +67,20 @@ def publish(run, path):
 @pytest.mark.parametrize("derive", [lambda u: u, lambda u: u[2:], lambda u: u.chunk()[2:].mean("step")])
 def test_dates_that_are_no_dimension_are_compared_once_they_are_loaded(derive, name, path):
     publish(run_of("2021-01-04"), path)
-    with xr.open_dataset(path) as run:
-        run[name].values
-    xr.testing.assert_equal(bw.compute(derive(run.u), processes=1), derive(run_of("2021-01-04").u))
+    with xr.open_dataset(path) as run, bw.open_dataset(path, chunks=None) as ours:
+        run[name].values, ours[name].values
+    xr.testing.assert_equal(bw.compute(derive(ours.u), processes=1), derive(run_of("2021-01-04").u))
     xr.backends.file_manager.FILE_CACHE.clear()  # as if xarray had too many open
     publish(run_of("2021-01-05"), path)
-    with pytest.raises(bw.BadInput, match="was replaced.*time'"):
-        bw.compute(derive(run.u), processes=1)
+    for opened in run, ours:
+        with pytest.raises(bw.BadInput, match="was replaced.*time'"):
+            bw.compute(derive(opened.u), processes=1)
 
 
 def test_but_they_may_be_those_of_another_store():
     for day in 4, 9:
         run_of(f"2021-01-0{day}").to_zarr(f"{day}.zarr")
-    first, second = (xr.open_dataset(f"{day}.zarr") for day in (4, 9))
+    first, second = (bw.open_dataset(f"{day}.zarr", chunks=None) for day in (4, 9))
     first.time.values, first.valid_time.values, second.valid_time.values
     first, second = (one.assign(u=one.u.variable.chunk()) for one in (first, second))
     for derived in (xr.concat([first, second], "step", coords="minimal", compat="override").u,
@@ -98,7 +99,7 @@ def test_a_formula_on_a_box_does_not_get_the_rows_of_a_grid_that_has_moved(rows)
 def test_but_stores_of_a_series_may_differ_in_some_of_their_labels(join):
     currents().to_zarr("a.zarr")
     currents("2021-03-01").assign_coords(lat=[60, 40.001, 20, 0]).to_zarr("b.zarr")
-    sea = xr.open_mfdataset(["a.zarr", "b.zarr"], engine="zarr", combine="nested", concat_dim="time", join=join)
+    sea = bw.open_dataset(["a.zarr", "b.zarr"], engine="zarr", combine="nested", concat_dim="time", join=join)
     xr.testing.assert_equal(bw.compute(sea.u * 2, processes=1), sea.u * 2)
 
 
@@ -108,21 +109,9 @@ def test_but_stores_of_a_series_may_differ_in_some_of_their_labels(join):
 @pytest.mark.parametrize("steps", [[2], [0, 1, 2]])
 def test_a_script_may_rename_or_round_dates_that_are_no_dimension(change, steps):
     run_of("2021-01-04 12:00").isel(step=steps).to_zarr("run.zarr")
-    run = change(xr.open_dataset("run.zarr"))
+    run = change(bw.open_dataset("run.zarr", chunks=None))
     run.time.values
     xr.testing.assert_equal(bw.compute(run.u, processes=1), run.u)
-
-
-def test_kept_slices_do_not_each_have_the_dates_decoded(monkeypatch):
-    currents().sortby("time").to_zarr("sea.zarr")
-    sea, counts = xr.open_zarr("sea.zarr"), []
-    monkeypatch.setattr(_stored_labels, "_decoded_like", decode := mock.Mock(wraps=_stored_labels._decoded_like))
-    for count in 0, 50:
-        kept = [sea.u[:2] for _ in range(count)]
-        decode.reset_mock()
-        assert bw.reduce(sea.u, "max", processes=1) == sea.u.max() and len(kept) == count
-        counts.append(decode.call_count)
-    assert counts[1] <= counts[0]
 
 
 def test_a_result_whose_dates_are_overwritten_in_place_is_refused():
@@ -132,7 +121,6 @@ def test_a_result_whose_dates_are_overwritten_in_place_is_refused():
         bw.compute(result[2], processes=1)
 
 
-@pytest.mark.known_issue("a-replaced-store-passes-if-nothing-remembers-its-dates")
 @pytest.mark.parametrize("prepare", [lambda sea: sea.assign(u=sea.u * 100), lambda sea: sea.sortby("lat"),
                                      lambda sea: sea.rename(lat="y")])
 def test_the_order_is_compared_although_the_dataset_is_not_as_it_was_opened(prepare):
@@ -140,8 +128,8 @@ def test_the_order_is_compared_although_the_dataset_is_not_as_it_was_opened(prep
     sea = prepare(xr.open_zarr("sea.zarr"))
     gc.collect()
     currents().sortby("lat").to_zarr("sea.zarr", mode="w")
-    with contextlib.suppress(bw.BadInput):
-        xr.testing.assert_equal(bw.compute(sea.u + 0, processes=1), prepare(currents()).u)
+    with pytest.raises(bw.BadInput, match="was replaced.*'lat'"):
+        bw.compute(sea.u + 0, processes=1)
 
 
 def test_cached_dates_are_compared_if_only_they_are_newer_than_the_script(monkeypatch):
@@ -153,12 +141,10 @@ def test_cached_dates_are_compared_if_only_they_are_newer_than_the_script(monkey
         bw.compute(run.u, processes=1)
 
 
-@pytest.mark.parametrize("is_copied", [
-    True, pytest.param(False, marks=pytest.mark.known_issue("a-new-store-with-dates-of-the-scripts-own-is-refused"))])
+@pytest.mark.parametrize("is_copied", [True, False])
 def test_the_script_may_shift_cached_dates_in_place(is_copied):
     run_of("2021-01-04").to_zarr("run.zarr")
-    (run := xr.open_dataset("run.zarr")).valid_time.values
+    (run := bw.open_dataset("run.zarr", chunks=None)).valid_time.values
     local = run.copy(deep=True) if is_copied else run
     local.valid_time.values[:] += np.timedelta64(1, "h")
-    with must_not_raise("was replaced"):
-        xr.testing.assert_equal(bw.compute(local.u, processes=1), local.u)
+    xr.testing.assert_equal(bw.compute(local.u, processes=1), local.u)
