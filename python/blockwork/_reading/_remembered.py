@@ -73,6 +73,10 @@ def _replaced(labels: Labels, otherwise: str = "") -> BadInput:
                     f"{OPEN_AGAIN}{otherwise}")
 
 
+def _has_encoding(coordinate: Any) -> bool:
+    return bool(coordinate.encoding.keys() & {"dtype", "preferred_chunks"})
+
+
 def _is_permuted(lazy: Any) -> bool:
     """Labels that the script has sorted look just like those of a store that has been written again in that order."""
     keys = (key for stack in stacks_under(lazy) for one in stack for key in getattr(getattr(one, "key", ()), "tuple", ()))
@@ -172,7 +176,7 @@ class _Comparison:
     def _is_from_file(self, array: Any, ours: Any) -> bool:
         """Dates that the script has moved by a day look just like those of a forecast that has moved on. But they
         have no encoding, which a mere selection loses only by `drop_encoding`."""
-        return "dtype" in ours.encoding or (not array.encoding and bool(self._files.selections_in(array)[0]))
+        return _has_encoding(ours) or (not array.encoding and bool(self._files.selections_in(array)[0]))
 
     def _differing(self, array: Any, ours: Any, in_doubt: list[Labels], others: list[Labels]) -> list[Labels]:
         """Those for which our coordinate is neither all of the labels, nor those of the cells that the array takes."""
@@ -218,7 +222,7 @@ class _Comparison:
     @staticmethod
     def _is_contradicted(ours: Any, labels: Labels) -> bool:
         """Whether our coordinate has come from a file, and has as many labels as this one, but others."""
-        if "dtype" not in ours.encoding or (remembered := all_remembered(ours)).size != labels.length:
+        if not _has_encoding(ours) or (remembered := all_remembered(ours)).size != labels.length:
             return False
         return not any(labels in theirs and set(keys_of(remembered)) == set(keys_of(theirs[labels]))
                        for theirs in decodings(ours, [labels]))
