@@ -91,7 +91,7 @@ def test_it_gives_the_outputs_of_a_full_run(jobs, table, field, gap):
     record.run(0, 4, "--blocks 2,1,2,2" if gap else "--append")
     record.run(3 - gap, 5, "--append --blocks 1,2,3,3")
     record.run(0, 8, "--append --window 1")
-    record.run(7 - gap, 8)  # nothing is new, and the last snapshot has no eddies
+    record.run(7 - gap, 8, "--append --exist-ok")  # nothing is new, and the last snapshot has no eddies
     assert record.run(7 - gap, 12, "--append --machines 3 --blocks 1,1,2,3 --window 1 --kill m1@2")["recoveries"] >= 1
     record.assert_reaches(12)
     if table == "csv":
@@ -131,9 +131,9 @@ def test_a_large_catalog_keeps_its_files(jobs, request, table, at):
 def test_an_idle_append_that_is_repeated_writes_the_same_bytes(jobs):
     record = Record(jobs, "parquet", shape=(3, 1, 30, 40))
     for _ in range(2):
-        record.run(0, 3)
+        record.run(0, 3, "--append --exist-ok")
     before = contents(jobs.folder, record.names)
-    record.run(0, 3)
+    record.run(0, 3, "--append --exist-ok")
     assert contents(jobs.folder, record.names) == before
 
 
@@ -263,7 +263,7 @@ def test_a_catalog_that_a_killed_job_has_set_aside_is_not_begun_anew(jobs):
 def test_a_resume_after_publishing_adds_nothing(jobs):
     record = Record(jobs, "parquet")
     for first, end in (0, 5), (4, 9), (8, 9):
-        record.run(first, end)
+        record.run(first, end, "--append" + " --exist-ok" * (first == 8))
         jobs.resume(jobs.latest).outcome()
     record.assert_reaches(9)
 

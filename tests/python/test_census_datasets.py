@@ -566,7 +566,7 @@ def test_so_are_stores_whose_staggered_axes_a_merge_has_overridden(tmp_path, shi
     sea = open_sea()
     sea[["u"]].to_zarr(tmp_path / "u.zarr")
     sea[["v"]].assign_coords(x=sea.x.copy(data=sea.x + shift)).to_zarr(tmp_path / "v.zarr")
-    merged = xr.merge([xr.open_zarr(tmp_path / f"{name}.zarr") for name in "uv"], join="override")
+    merged = xr.merge([bw.open_dataset(tmp_path / f"{name}.zarr") for name in "uv"], join="override")
     parts = [one.copy(deep=True).isel(T=slice(1, None), x=slice(2, None)) for one in (merged, merged.compute())]
     for same in merged.compute(), *parts:
         with pytest.raises(bw.BadInput, match="may have been merged"):

@@ -34,7 +34,7 @@ class Model(typing.NamedTuple):
         if len(self.paths) == 1:
             return xr.open_dataset(self.paths[0], **how)
         # NEMO's mesh has a time of its own, which is no date.
-        files = [xr.open_dataset(path, **how) for path in self.paths]
+        files = [bw.open_dataset(path, **{"chunks": None} | how) for path in self.paths]
         return xr.merge([file.drop_vars("time_counter").set_coords(["nav_lon", "nav_lat"])
                          if "glamt" in file else file for file in files],
                         compat="override", join="exact")
@@ -313,7 +313,7 @@ def test_a_dataset_whose_velocities_no_longer_follow_its_axes_is_refused(tmp_pat
 def test_arithmetic_on_land_that_xarray_has_not_masked_is_refused(tmp_path, name):
     model = MODELS[name](tmp_path)
     data = model.open()
-    for form in data * 2, model.open(chunks={}).mean("time"), data.where(data.y > 1):
+    for form in data * 2, bw.open_dataset(*model.paths).mean("time"), data.where(data.y > 1):
         with pytest.raises(bw.BadInput, match="does not mask the land of u"):
             census(form)
     masked = data.where(xr.DataArray(~LAND, dims=("y", "x"))) * 2

@@ -33,7 +33,7 @@ def test_a_list_beside_slices_gives_the_cells_that_dask_does(tmp_path, chunks):
 @pytest.mark.parametrize("days", [DAYS, DAYS[1:], xr.date_range("2001", periods=13, freq="12h")])
 def test_a_padded_array_is_refused_only_if_its_dates_have_moved(tmp_path, days):
     field = write(tmp_path / "u.zarr")
-    padded = xr.open_zarr(tmp_path / "u.zarr").u.reindex(time=days) * 2
+    padded = bw.open_dataset(tmp_path / "u.zarr").u.reindex(time=days) * 2
     xr.testing.assert_equal(bw.compute(padded, processes=1), field.reindex(time=days) * 2)
     write(tmp_path / "u.zarr", first_day=2)
     with pytest.raises(bw.BadInput, match="was replaced"):
@@ -46,7 +46,7 @@ def test_the_new_date_of_a_lone_snapshot_is_not_looked_for_in_the_padding(tmp_pa
 
     store = tmp_path / "u.zarr"
     write_day(0)
-    opened = xr.open_zarr(store)
+    opened = bw.open_dataset(store)
     padded = opened.u.reindex(time=DAYS) * 2
     xr.testing.assert_equal(bw.compute(padded, processes=1), padded.compute())
     del opened

@@ -72,7 +72,7 @@ def test_an_idle_append_is_passed_although_another_has_replaced_its_output(jobs)
     record.run(0, 3)
     failed = fail_here(script_for(record).partition("ends =")[0] + "print(census(0, 3))\nfail_once()", "--dir", "job")
     for end in 3, 4:
-        record.run(0, end)
+        record.run(0, end, "--append --exist-ok")
         assert printed(jobs, ["resume", "job"]) == failed.stdout
 
 
