@@ -172,7 +172,7 @@ class DatasetCall(LibraryCall):
         variables = {name: as_dask(opened.variables[str(name)]) for name in output.samples}
         for name, variable in variables.items():
             variable.attrs = output.samples[name].attrs
-            variable.encoding.pop("dtype", None)  # or `_remembered` would take the script's own dates for moved ones
+            variable.encoding.pop("dtype", None)
         return variables
 
     def run_and_write(self, whole_of: Callable[[Any], Any], path: str | os.PathLike, *derived: str,

@@ -121,7 +121,6 @@ def _open_output(path: str | os.PathLike, name: str, coords: Mapping[Hashable, A
         not isinstance(one.dtype, np.dtype) or one.dtype == object != array[str(key)].dtype)}
     if own:
         array = array.assign_coords(own)
-        array.encoding.pop("dtype", None)  # or `_remembered` would take the script's own dates for moved ones
     return as_dask(array)
 
 

@@ -61,7 +61,7 @@ def beneath(path: str) -> Iterator[str]:
 
 
 def is_old(path: str, with_contents: bool = False) -> bool:
-    """A URL never is; see `are_old_objects`. A file that has been deleted is, since it can be read only through an earlier opening.
+    """A URL never is; see `are_old_objects`. A file that has been deleted is, since only an earlier opening reads it.
 
     `with_contents` covers all that lies beneath a folder.
     """

@@ -79,7 +79,8 @@ def _has_encoding(coordinate: Any) -> bool:
 
 def _is_permuted(lazy: Any) -> bool:
     """Labels that the script has sorted look just like those of a store that has been written again in that order."""
-    keys = (key for stack in stacks_under(lazy) for one in stack for key in getattr(getattr(one, "key", ()), "tuple", ()))
+    keys = (key for stack in stacks_under(lazy) for one in stack
+            for key in getattr(getattr(one, "key", ()), "tuple", ()))
     return any(isinstance(key, np.ndarray) and (np.diff(key.ravel()) < 0).any() for key in keys) or (
         hasattr(lazy, "dask") and has_permutation(lazy.dask))
 
