@@ -256,7 +256,8 @@ def test_maps_without_a_position_and_a_mask_without_sea_are_refused(tmp_path, fa
     with pytest.raises(bw.BadInput, match="has no sea"):
         bw.census(sea.assign(wet=sea.wet * factor), mask="wet", processes=1)
     tile_of_land = sea.assign({name: sea[name] * factor for name in ("u", "v", "wet")})
-    assert bw.census(tile_of_land, mask="wet", processes=1).empty
+    with pytest.raises(bw.BadInput, match="found no sea at all"):
+        bw.census(tile_of_land, mask="wet", processes=1)
 
 
 @pytest.mark.parametrize("has_coordinate", [True, False])
@@ -286,13 +287,13 @@ def test_eastward_velocities_are_not_taken_to_point_along_the_axes_of_a_projecti
                             lat=(("y", "x"), 60 + place.imag, {"units": "degrees_north"}))
     sea.u.attrs["standard_name"] = "eastward_sea_water_velocity"
     sea.to_netcdf(path := tmp_path / "sea.nc")
+    expected = bw.census(path, x="lon", y="lat", processes=1)
+    assert len(expected) > 0 and all(bw.census(source, processes=1).equals(expected) for source in (path, sea))
     if degrees > 5:
-        for source in path, sea:
-            with pytest.raises(bw.BadInput, match='give x="lon", y="lat"'):
-                bw.census(source, processes=1)
-        assert len(bw.census(path, x="lon", y="lat", processes=1)) > 0
+        with pytest.raises(bw.BadInput, match='give x="lon", y="lat"'):
+            bw.census(path, x="x", y="y", processes=1)
     else:
-        assert bw.census(path, processes=1).equals(bw.census(open_sea(), processes=1))
+        assert bw.census(path, x="x", y="y", processes=1).equals(bw.census(open_sea(), processes=1))
 
 
 def test_nor_along_those_of_a_projection_without_maps(tmp_path):
@@ -651,10 +652,11 @@ def test_nominal_axes_are_not_taken_for_the_grid_once_a_field_has_lost_its_maps(
         "xu_ocean": ("xu_ocean", -40 + .25 * np.arange(40), {"units": "degrees_east"}),
         "yu_ocean": ("yu_ocean", 66 + .1 * np.arange(30), {"units": "degrees_north"})}).to_netcdf(tmp_path / "a.nc")
     changed = change(xr.open_dataset(tmp_path / "a.nc"))
-    with pytest.raises(bw.BadInput, match="bent grid.*give x= and y="):
-        census(changed)
+    with pytest.raises(bw.BadInput, match='give x=.* y='):
+        census(changed.reset_coords())
     columns = ["id", "cells", "x", "y", "area"]  # which doubling does not change
-    pd.testing.assert_frame_equal(census(changed, x=x, y=y)[columns], census(tmp_path / "a.nc")[columns])
+    for catalog in census(changed), census(changed.reset_coords(), x=x, y=y):
+        pd.testing.assert_frame_equal(catalog[columns], census(tmp_path / "a.nc")[columns])
 
 
 def with_two_maps(path):

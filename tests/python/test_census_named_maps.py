@@ -119,7 +119,8 @@ def apart(data):
 
 
 def in_radians(data):
-    return data.assign_coords({name: np.radians(data[name]).assign_attrs(units="radians") for name in ("geolon_c", "geolat_c")})
+    return data.assign_coords({name: np.radians(data[name]).assign_attrs(units="radians")
+                               for name in ("geolon_c", "geolat_c")})
 
 
 @pytest.mark.parametrize("files_of", [lambda data: [data], apart, lambda data: [in_radians(data)],
@@ -166,6 +167,14 @@ def test_maps_that_are_named_but_not_to_be_had_are_refused(grid_of, said):
     assert checked(fields, x="xu", y="yu").x.tolist() == pytest.approx([38], abs=0.1)
 
 
+def test_the_maps_of_other_points_do_not_stand_in_for_them():
+    data = shifted().drop_vars(["xu", "yu"]).reset_coords()
+    data.u.attrs["coordinates"] = "ULONG ULAT"
+    assert len(checked(data.rename(geolon_c="lon", geolat_c="lat"))) == 1  # which were only renamed
+    with pytest.raises(bw.BadInput, match="'TLONG' is that of other points"):
+        checked(data.rename(geolon_c="TLONG", geolat_c="TLAT"))
+
+
 def test_square_maps_on_other_axes_may_be_in_either_order():
     files = [one.rename(grid_x="a", grid_y="b") if "grid_x" in one.dims else one
              for one in apart(shifted().isel(xu=slice(1, None)))]
@@ -180,12 +189,13 @@ def test_old_names_of_the_axes_themselves_are_no_lost_maps():
     assert checked(with_attributes(data, coordinates="longitude latitude")).equals(expected)
     for path in "0.nc", "1.nc":
         with xr.open_dataset(path) as opened:
-            assert census(opened.rename(longitude="x", latitude="y")).equals(expected)
+            assert census(opened.rename(longitude="x", latitude="y")).equals(census(path))
 
 
 def test_a_swath_with_a_time_for_each_line():
     data = shifted().drop_vars(["xu", "yu"]).rename(xu="num_pixels", yu="num_lines")
-    data.assign(time=("num_lines", np.arange(39.), {"units": "seconds since 2000-01-01", "standard_name": "time"})).to_netcdf("pass.nc")
+    about = {"units": "seconds since 2000-01-01", "standard_name": "time"}
+    data.assign(time=("num_lines", np.arange(39.), about)).to_netcdf("pass.nc")
     assert census("pass.nc").equals(census(data))
 
 

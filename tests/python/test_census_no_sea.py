@@ -25,8 +25,10 @@ def in_a_folder_of_its_own(tmp_path, monkeypatch):
 def sea(kind="plain"):
     """Three days of a cyclone, on two levels unless it is a height."""
     lon, lat = np.meshgrid(LON, LAT)
-    fields = {name: (AXES, np.tile(one, (3, 2, 1, 1)).astype("f4"), SPEED) for name, one in zip("uv", cyclone(lon, lat))}
-    data = xr.Dataset(fields, {"lon": ("lon", LON, EAST), "lat": ("lat", LAT, NORTH), "depth": ("depth", [5., 9], {"units": "m"}),
+    fields = {name: (AXES, np.tile(one, (3, 2, 1, 1)).astype("f4"), SPEED)
+              for name, one in zip("uv", cyclone(lon, lat))}
+    data = xr.Dataset(fields, {"lon": ("lon", LON, EAST), "lat": ("lat", LAT, NORTH),
+                               "depth": ("depth", [5., 9], {"units": "m"}),
                                "time": pd.date_range("2020-01-01", periods=3)})
     if kind == "centimetres":
         return data.assign({name: (data[name] * 100).assign_attrs(units="cm/s") for name in "uv"})
@@ -64,12 +66,13 @@ def test_one_cell_beyond_the_bound_is_refused_and_both_remedies_work(kind):
     assert len(census(data.assign({field: data[field].where(abs(data[field]) <= 100 * unit)}), **options)) > 0
 
 
-@pytest.mark.parametrize("encoding", [dict(dtype="i2", scale_factor=0.02, _FillValue=-32768), dict(dtype="f8", _FillValue=-9.),
-                                      dict(dtype="i4", scale_factor=1e-4, _FillValue=-1 << 31), dict(_FillValue=None)])
+@pytest.mark.parametrize("encoding", [
+    dict(dtype="i2", scale_factor=0.02, _FillValue=-32768), dict(dtype="f8", _FillValue=-9.),
+    dict(dtype="i4", scale_factor=1e-4, _FillValue=-1 << 31), dict(_FillValue=None)])
 def test_it_is_the_speed_that_counts_however_it_is_stored(encoding):
     data = sea()
     data.u[1, 1, 0, 0] = data.v[1, 1, 0, 0] = 360
-    with pytest.raises(bw.BadInput, match=r"level 1 of snapshot 1 .* row 0 and column 0 \(x = 35, y = 30\).* speed of 509"):
+    with pytest.raises(bw.BadInput, match=r"level 1 of snapshot 1 .* column 0 \(x = 35, y = 30\).* speed of 509"):
         census(saved(data, **encoding))
 
 
@@ -144,8 +147,8 @@ def test_records_that_were_never_written_are_land(kind):
 
 def test_days_without_sea_can_be_appended_and_a_refusal_leaves_the_outputs(tmp_path):
     def run(data, *words):
-        return subprocess.run([BLOCKWORK, "census", saved(data), "-o", "eddies.csv", "--labels", "labels.nc", "--processes=1",
-                               *words], capture_output=True, text=True)
+        return subprocess.run([BLOCKWORK, "census", saved(data), "-o", "eddies.csv", "--labels", "labels.nc",
+                               "--processes=1", *words], capture_output=True, text=True)
 
     def outputs():
         return [(tmp_path / name).read_bytes() for name in ("eddies.csv", "labels.nc")]

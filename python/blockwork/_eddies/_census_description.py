@@ -132,7 +132,9 @@ class Description:
                           if kept is not variables[name] and _is_coordinate(name, kept)}
         self._others |= dates_beside_axes(dataset, self._fields)
         self._place(self._others, must_tell_stagger=not (options.get("stagger") or options.get("ssh")))
-        for name in self._fields:
+        # Fields from different files may lie on different points, so the Dataset's maps need not be theirs.
+        is_from_one_file = any(set(self._fields) <= file.keys() for file in self._files.values())
+        for name in self._fields if is_from_one_file else ():
             self._name_new_maps(name)
 
     def _without_repeats(self, name: str, variable: Any) -> Any:
@@ -188,9 +190,12 @@ class Description:
         variables[field].attrs["coordinates"] = " ".join(map(str, names))
 
     def _name_new_maps(self, field: str) -> None:
-        """A computed field has forgotten the names of its maps, and no field names those that the script gave it."""
+        """A computed field has forgotten the names of its maps, and no field names those that the script gave it.
+        That matters beside 1-D axes, which the census would otherwise take."""
         variable, maps = self._dataset.variables[field], self._maps_of(field)
         named, source = _named_coordinates(variable), variable.encoding.get("source")
+        if not all(axis in self._dataset.variables for axis in variable.dims[-2:]):
+            return
         if maps and maps.keys().isdisjoint(named) and (
                 source is None or any(one.encoding.get("source") != source for one in maps.values())):
             self._set_names(field, [*(name for name in named if name in self._dataset.variables), *maps])
