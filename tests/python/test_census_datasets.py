@@ -667,7 +667,7 @@ def with_two_maps(path):
 
 
 def test_nor_is_another_fields_map_taken_for_one_that_was_renamed(tmp_path):
-    with pytest.raises(bw.BadInput, match="is its longitude"):
+    with pytest.raises(bw.BadInput, match="its longitude. give x= and y="):
         census(with_two_maps(tmp_path / "a.nc").rename(ULONG="lon", ULAT="lat"))
 
 
