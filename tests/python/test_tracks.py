@@ -247,7 +247,7 @@ def test_it_resumes_unasked(jobs, script, atlas, in_python):
     check(jobs.folder / "tracks.nc", *expected(atlas / "eddies.nc", links))
 
 
-@pytest.mark.parametrize("time", [{"units": "months since 2020-1-15"}, {"calendar": "gregorian_proleptic"}], ids=str)
+@pytest.mark.parametrize("time", [{"units": "months since 2020-1-15"}, {"calendar": "martian"}], ids=str)
 def test_times_that_xarray_cannot_decode_stay_numbers(tmp_path, time):
     with netCDF4.Dataset(swirls((3, 1, 24, 40)).write(tmp_path / "ocean.nc"), "a") as file:
         file["time"].setncatts(time)
