@@ -26,6 +26,7 @@ An append that finds its part already there is refused, unless it has `exist_ok=
 | a census in a script, or under `blockwork slurm`, whose job has published all of its outputs | refused |
 | a plain census in a script, which an append has followed | refused once the finished job has found its outputs extended |
 | any finished job whose output this process has opened through Blockwork, or read in a job | refused |
+| any job but an append that writes such a path, once the process has skipped a finished job | refused. A call that reads the replaced file matches a later job, and so skips the one that replaced it. Our first version missed this. |
 | an append that has published only some of its outputs | completed |
 | the command by itself, resumed or on a node that returns; a call on a pool that finds its own job | passed, since no script runs around it |
 

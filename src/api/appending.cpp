@@ -29,9 +29,10 @@ bool detail::is_starting_again() { return Handover::from_environment().from_star
 void detail::refuse_existing_part(const std::string& path, const RunOptions& options) {
   if (is_exist_ok(options)) return;
   throw BadInput(fmt::format(
-      "{} has this part already, so a script could find that record longer than it first did. Let "
-      "it skip the parts that are there. Or, if it reads the record only through what its appends "
-      "return, or after the last of them, give --exist-ok (in Python, exist_ok=True)",
+      "{} has this part already, so a script could find that record longer than it first did. Run "
+      "it as a new one that skips the parts which are there. Or, if it reads the record only "
+      "through what its appends return, or after the last of them, give --exist-ok to it or to "
+      "`blockwork resume` (in Python, exist_ok=True)",
       path));
 }
 

@@ -65,11 +65,17 @@ bool has_read_paths() {
 void refuse_if_read(const Output& published, const RunOptions& options) {
   if (is_exist_ok(options) || !has_read(place_of(published.path()))) return;
   throw BadInput(fmt::format(
-      "the program has read {} before it came to this job, but the job had already replaced that, "
-      "so the program has not seen what it first did. Put the earlier one back, and run the "
-      "program as a new one. Or, if what it has read cannot change its answer, give --exist-ok (in "
-      "Python, exist_ok=True)",
+      "the program has read {} before it came to the job that writes it, but an earlier run or "
+      "another machine may have replaced it by then. Put the first one back, and run the program "
+      "as "
+      "a new one. Or, if that cannot change its answer, give --exist-ok to it or to `blockwork "
+      "resume` (in Python, exist_ok=True)",
       published.path()));
+}
+
+void refuse_if_read_after_a_skip(const detail::Plan& plan, const RunOptions& options) {
+  if (plan.basis) return;
+  for (const std::shared_ptr<Output>& output : plan.outputs) refuse_if_read(*output, options);
 }
 
 }  // namespace bw

@@ -5,6 +5,7 @@
 // passes the job that wrote such an output, it needs the analyst's word, --exist-ok. See
 // journal/records-that-are-ahead.md.
 
+#include <blockwork/detail/plan.hpp>
 #include <blockwork/options.hpp>
 #include <blockwork/output.hpp>
 
@@ -24,5 +25,9 @@ bool has_read_paths();
 // For an output that an earlier run or another machine has published. Throws BadInput if this
 // process has read it, unless the options have the word.
 void refuse_if_read(const Output& published, const RunOptions& options);
+// Likewise for any job but an append, once the program has gone past finished jobs without making
+// them. A call that reads a replaced file matches a later job, and so skips the one that replaced
+// it.
+void refuse_if_read_after_a_skip(const detail::Plan& plan, const RunOptions& options);
 
 }  // namespace bw

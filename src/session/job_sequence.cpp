@@ -124,6 +124,7 @@ std::optional<Bytes> JobSequence::take_turn(Hash identity, const Outputs& output
   }
   const bool must_run = !is_settled();
   if (must_run) {
+    if (jobs_not_made_ != 0) refuse_if_read_after_a_skip(plan, options);
     reused_.take_part_in(job_, plan);
   } else if (!dir_.has_ended(job_)) {
     for (const std::shared_ptr<Output>& output : outputs) refuse_if_read(*output, options);

@@ -30,7 +30,7 @@ def own_job(cells):
 opened = lambda: xr.open_dataset(PATH, chunks={})
 for day in 0, 1:
     WRITE
-    for way in WAYS if os.path.exists("mended") else ():
+    for way in WAYS if os.path.exists("mended") and (day == 1 or not os.path.exists("only-last")) else ():
         eval(way)
         print("read")
 fail_once()
@@ -39,6 +39,12 @@ fail_once()
 
 def loop(write, read):
     return f"{WITHOUT_WORD}PATH = 'l.zarr'\nfor day in 0, 1:\n    {write}\n    print(int({read}))\nfail_once()"
+
+
+def run_as_new(jobs):
+    anew = jobs.spawn([sys.executable, "script.py", "--processes", "1"], jobs.folder)
+    assert anew.wait() == 0, anew.stderr
+    return anew.stdout
 
 
 def assert_refused(resumed):
@@ -50,7 +56,7 @@ def assert_refused_only_while_ahead(jobs, path, write, ways):
     body = f"PATH, WAYS = {path!r}, {ways}" + EACH_WAY.replace("WRITE", write)
     fail_here(body, "--dir", "job")
     assert_refused(blockwork("resume job"))
-    Path("script.py").write_text(HEAD + body.replace('if os.path.exists("mended") else', "if day == 1 else"))
+    Path("only-last").touch()
     assert printed(jobs, ["resume", "job", "--exist-ok"]).splitlines() == ["read"] * len(ways)
 
 
@@ -91,11 +97,10 @@ def test_one_that_skips_its_finished_parts_needs_no_word(jobs, write, read, leng
     failed = fail_here(body(0), "--dir", "job")
     assert_refused(blockwork("resume job"))
     Path("script.py").write_text(HEAD + body(length))
-    resumed = printed(jobs, ["resume", "job"])
+    rest = run_as_new(jobs)
     subprocess.run("rm -rf out.nc e.csv l.zarr", shell=True, check=True)
     Path("script.py").write_text(HEAD + body(0))
-    whole = jobs.spawn([sys.executable, "script.py", "--processes", "1"], jobs.folder)
-    assert (whole.wait(), whole.stdout) == (0, failed.stdout + resumed)
+    assert run_as_new(jobs) == failed.stdout + rest
 
 
 def test_a_census_with_nothing_new_needs_the_word(jobs):
@@ -163,6 +168,15 @@ def test_nor_one_before_another_job_that_replaces_its_input(jobs, write, name):
 
 
 @pytest.mark.parametrize("on_nodes", [False, True])
+def test_nor_one_whose_answer_goes_into_that_job(jobs, on_nodes):
+    body = f"first = int({CALL})\nbw.compute(sst + first, 'out.nc')\n{CALL}\nfail_once()\nprint(first)"
+    resumed = resumed_on_a_record(jobs, body, on_nodes)
+    assert all(one.wait() != 0 and not one.stdout for one in resumed)
+    assert any(one.wait() == 2 and "the program has read" in one.stderr for one in resumed), resumed[0].stderr
+    assert xr.load_dataarray("out.nc").sum() == 12
+
+
+@pytest.mark.parametrize("on_nodes", [False, True])
 def test_the_word_passes_such_a_job_if_what_was_read_does_not_matter(jobs, on_nodes):
     body = """
 shape = bw.open("out.nc", "sst").shape
@@ -180,8 +194,7 @@ def test_so_does_a_new_run_on_the_earlier_file(jobs):
     resumed, = resumed_on_a_record(jobs, body, on_nodes=False)
     assert resumed.wait() == 2, resumed.stderr
     bw.compute(xr.DataArray([1.], {"time": [0]}, name="sst"), "out.nc", processes=1).close()
-    anew = jobs.spawn([sys.executable, "script.py", "--processes", "1"], jobs.folder)
-    assert (anew.wait(), anew.stdout) == (0, "1\n"), anew.stderr
+    assert run_as_new(jobs) == "1\n"
 
 
 @pytest.mark.known_issue("own-code-reads-a-file-that-a-later-job-has-replaced")

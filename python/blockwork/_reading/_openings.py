@@ -40,7 +40,7 @@ def stamp(labels: Labels) -> None:
     """For labels that are known to be those with which their array was opened."""
     opening, group = _opening_of(labels.leaf)
     if id(opening) not in _stamps_by_opening:
-        weakref.finalize(opening, _stamps_by_opening.pop, id(opening), None)
+        weakref.finalize(opening, functools.partial(_stamps_by_opening.pop, id(opening), None))
     _stamps_by_opening.setdefault(id(opening), {})[group, labels.name] = (
         labels.length, version_of_labels(labels.stored, labels.length))
 
