@@ -323,7 +323,9 @@ def test_an_append_that_has_been_made_is_not_made_again(ocean, encoding):
     field = ocean.u.astype("f8") / 3
     first = bw.compute(field, "out.nc", append_dim="time", encoding=encoding, **QUICK)
     before = os.stat("out.nc")
-    xr.testing.assert_equal(bw.compute(field[50:], "out.nc", append_dim="time"), first)
+    with pytest.raises(bw.BadInput, match="has this part already.*exist_ok=True"):
+        bw.compute(field[50:], "out.nc", append_dim="time")
+    xr.testing.assert_equal(bw.compute(field[50:], "out.nc", append_dim="time", exist_ok=True), first)
     after = os.stat("out.nc")
     assert (after.st_ino, after.st_mtime_ns) == (before.st_ino, before.st_mtime_ns)
 

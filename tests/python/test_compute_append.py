@@ -41,7 +41,7 @@ def stored(output="out.nc", **decoding):
     ids=["cftime", "seconds", "no index", "not decoded", "float32 scale", "large integers", "rounded labels"])
 def test_parts_make_the_file_that_the_whole_would_although_one_is_given_again(field, encoding):
     for part in field[:7], field[7:], field[10:11]:
-        append(part, encoding=encoding)
+        append(part, encoding=encoding, exist_ok=True)
     bw.compute(field, "whole.nc", encoding=encoding, processes=1)
     xr.testing.assert_identical(stored(decode_cf=False), stored("whole.nc", decode_cf=False))
 
@@ -90,7 +90,7 @@ def test_a_record_that_a_dead_job_had_set_aside_is_not_begun_anew(jobs, script, 
 @pytest.mark.parametrize("output", OUTPUTS)
 def test_in_a_bucket(s3, output):
     for first, end in (0, 7), (7, None), (7, None), (0, 7):
-        xr.testing.assert_equal(append(record()[first:end], f"s3://bucket/{output}"), record()[:end])
+        xr.testing.assert_equal(append(record()[first:end], f"s3://bucket/{output}", exist_ok=True), record()[:end])
     assert np.array_equal(bw.open(f"s3://bucket/{output}")["sst"][:], record())
 
 
@@ -127,5 +127,5 @@ def test_an_append_returns_the_same_record_in_a_resume(jobs, script):
     failed = jobs.spawn([sys.executable, path, "--processes", "1", "--dir", "job"], jobs.folder / "job")
     assert failed.wait() == 1 and len(stored()) == 2, failed.stderr
     (jobs.folder / "mended").touch()
-    resumed = jobs.spawn([BLOCKWORK, "resume", "job"], failed.dir)
+    resumed = jobs.spawn([BLOCKWORK, "resume", "job", "--exist-ok"], failed.dir)
     assert resumed.wait() == 0 and resumed.stdout == failed.stdout == "1.0\n", resumed.stderr

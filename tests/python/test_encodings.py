@@ -329,7 +329,7 @@ bw.compute(field, "out.nc", append_dim="time", processes=1)
 gc.collect()
 record = xr.open_dataset("out.nc")
 for _ in range(4):
-    bw.compute(field, "out.nc", append_dim="time", processes=1)
+    bw.compute(field, "out.nc", append_dim="time", processes=1, exist_ok=True)
     gc.collect()"""
 
 

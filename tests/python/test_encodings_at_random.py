@@ -50,7 +50,7 @@ def test_compute_writes_it_whole_and_in_parts_that_are_repeated(seed):
     for number, (first, end) in enumerate([*parts, draw.one(*parts)]):
         returned = bw.compute(given.isel(time=slice(first, end)), "parts" + ending, append_dim="time",
                               chunks=draw.one(None, {"time": 2, "x": 2}), encoding=later if first else case.encoding,
-                              **QUICK)
+                              exist_ok=True, **QUICK)
         if number:
             check_returned(returned, case, end)
     del returned

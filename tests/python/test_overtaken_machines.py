@@ -6,7 +6,7 @@ from pathlib import Path
 import pytest
 from harness import wait_until
 from scripts import printed, resume_nodes, start_nodes
-from test_records_that_are_ahead import CENSUS, REFUSAL, WITHOUT_WORD
+from test_records_that_are_ahead import CENSUS, REFUSAL
 from test_resuming_appends import short_record
 from test_resuming_series import HEAD, in_the_folder_of_the_jobs  # noqa: F401
 
@@ -14,6 +14,8 @@ pytestmark = pytest.mark.long
 
 LEAVES = "leaves the program to them"
 REDUCE = "bw.reduce(bw.open('out.nc', 'sst'), 'sum')"
+# A resume passes the first append, and a machine that comes late to the second has no word for that.
+ONLY_FIRST = 'append = lambda day: bw.compute(sst[[day]], "out.nc", append_dim="time", exist_ok=day == 0)\n'
 # In stall(), all machines but the first wait until that one is in overtake(). There it stays.
 STEPS = """
 import time
@@ -56,10 +58,10 @@ def overtaken(jobs, body, is_resumed=False):
     ("bw.compute(sst + day, 'out.nc')", "bw.reduce(xr.load_dataarray('out.nc') + 0, 'sum')", False)],
     ids=["append", "resumed", "plain"])
 def test_a_stalled_machine_does_not_take_the_result_of_a_later_job_on_the_record(jobs, write, read, is_resumed):
-    stalled, leader = overtaken(jobs, f"""{WITHOUT_WORD}
+    stalled, leader = overtaken(jobs, f"""{ONLY_FIRST}
 totals = []
 for day in 0, 1:
-    if day == 1 or not os.path.exists("mended"): {write}
+    {write}
     if day == 0:
         if {is_resumed}: fail_once()
         stall()
@@ -86,11 +88,11 @@ print(total)""")
 
 @pytest.mark.parametrize("write, read", [
     ("append(day)", "bw.open('out.nc', 'sst').shape[0]"), ("append(day)", "int(bw.reduce(sst, 'min'))"),
-    (CENSUS.replace("PATH", "'l.zarr'"), "bw.open('l.zarr', 'eddy').shape[0]")], ids=["compute", "no", "census"])
+    (CENSUS.replace("PATH", "'l.zarr', exist_ok=day == 0"), "bw.open('l.zarr', 'eddy').shape[0]")],
+    ids=["compute", "no", "census"])
 def test_a_resumed_one_passes_a_new_append_only_with_the_word(jobs, write, read):
     short_record(jobs)
-    body = f"def write(day): {write}\n"
-    body += f"{WITHOUT_WORD}os.path.exists('mended') or write(0)\n" if "open" in read else "write(0)\n"
+    body = f"{ONLY_FIRST * ('open' in read)}def write(day): {write}\nwrite(0)\n"
     body += f"fail_once()\nstall()\nfirst = {read}" if "open" in read else f"first = {read}\nfail_once()\nstall()"
     stalled, leader = overtaken(jobs, body + "\nwrite(1)\novertake()\nprint(first)", is_resumed=True)
     leader.kill()

@@ -162,7 +162,7 @@ def test_a_node_does_not_take_other_currents_for_the_last_append(jobs, start_nod
         record.run(0, end)
     confirmed = contents(jobs.folder, record.names)
     reverse_currents(record, 5)
-    node = start_node("a", [BLOCKWORK, *words(*record.words(0, 6), "--append")], machines=1)
+    node = start_node("a", [BLOCKWORK, *words(*record.words(0, 6), "--append --exist-ok")], machines=1)
     assert node.wait() == 2 and contents(jobs.folder, record.names) == confirmed, node.stderr
 
 
