@@ -51,7 +51,9 @@ Catalog::Catalog(Options options)
   for (const char* name : {"track", "id", "snapshot", "x", "y"}) add_column(name);
   describe_time();
   for (const bw::Column& column : table_.columns()) {
-    // This also passes over the index that pandas saves, which has no name.
+    // pandas saves its index under this name in Parquet. In a CSV it has none, and is passed over
+    // too.
+    if (column.name.starts_with("__index_level_")) continue;
     if (std::ranges::count(sources_, column.name) == 0) add_column(column.name);
   }
   describe_positions();
@@ -112,8 +114,10 @@ void Catalog::describe_time() {
   if (!has_words(at_time)) return;
   set_if_absent(time, "units", units_of_dates);
   if (!calendar.empty()) return;
+  // Another program that saves our Parquet again drops the calendar with the other attributes.
+  const bool may_have_lost_it = is_csv || !table_.attributes().contains("source");
   set_if_absent(time, "calendar",
-                is_csv ? calendar_of_dates(table_, stored->name, options_) : "standard");
+                may_have_lost_it ? calendar_of_dates(table_, stored->name, options_) : "standard");
 }
 
 void Catalog::describe_positions() {

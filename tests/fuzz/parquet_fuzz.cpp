@@ -3,6 +3,7 @@
 #include "input_target.hpp"
 #include "io/output/parquet/footer.hpp"
 #include "io/tables/parquet_pages.hpp"
+#include "io/tables/snappy.hpp"
 #include "io/tables/stored_table.hpp"
 #include "io/tables/thrift_cursor.hpp"
 
@@ -15,15 +16,26 @@ void decode_as_pages(std::string_view input) {
   using enum Physical;
   if (input.empty()) return;
   const std::size_t count = 1 + static_cast<std::uint8_t>(input[0]);
-  for (const Physical physical : {boolean, int32, float32, float64, text}) {
-    for (const bool is_nullable : {false, true}) {
-      try {
-        const StoredColumn column{.physical = physical, .is_nullable = is_nullable};
-        BW_REQUIRE(decode_page(input.substr(1), column, count).size() == count);
-      } catch (const Damaged&) {
-        continue;
-      }
+  const auto attempt = [](const auto& decode) {
+    try {
+      decode();
+    } catch (const Damaged&) {  // NOLINT(bugprone-empty-catch)
     }
+  };
+  attempt([&] { BW_REQUIRE(decode_snappy(input.substr(1), count).size() == count); });
+  for (const Physical physical : {boolean, int32, old_timestamp, float32, float64, text}) {
+    const StoredColumn column{.physical = physical};
+    for (int encoding = 0; encoding <= 9; ++encoding) {
+      attempt([&] {
+        std::vector<std::string> words;
+        const Cursor body(input.substr(1));
+        BW_REQUIRE(read_values(body, encoding, column, count, {4, 5}, words).size() == count);
+      });
+    }
+    attempt([&] {
+      const StoredColumn nullable{.physical = physical, .is_nullable = true};
+      BW_REQUIRE(decode_pages(input.substr(1), nullable, {}, 1, 9).values.size() == 9);
+    });
   }
 }
 

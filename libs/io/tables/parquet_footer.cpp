@@ -25,43 +25,87 @@ DataType integer_type(Cursor& in) {
   return static_cast<DataType>(static_cast<int>(DataType::int8) + 2 * width + (is_signed ? 0 : 1));
 }
 
-void read_logical_type(Cursor& in, StoredColumn& column) {
+// Thrown for what is valid Parquet, but is not read.
+struct Unreadable : std::runtime_error {
+  using std::runtime_error::runtime_error;
+};
+
+// Returns whether the numbers mean what they say, unlike those of a decimal.
+bool read_logical_type(Cursor& in, StoredColumn& column) {
   const auto read_unit = [&](auto unit) {
     expect(unit >= 1 && unit <= 3, "a column has an unknown unit of time");
     column.time_unit = static_cast<TimeUnit>(unit);
   };
+  bool is_plain = true;
   in.fields([&](auto kind) {
+    if (kind == 5) is_plain = false;
+    if (column.physical != Physical::int32 && column.physical != Physical::int64) return;
+    if (kind == 6) column.counts_days = true;
     if (kind == 10) column.type = integer_type(in);
     if (kind == 8) in.fields([&](auto id) { id == 2 ? in.fields(read_unit) : void(); });
   });
+  return is_plain;
 }
 
-StoredColumn read_schema_element(Cursor& in) {
+// The same for the older form, which is all that some writers give.
+bool apply_converted_type(std::int64_t type, StoredColumn& column) {
   using enum DataType;
-  static const std::map<std::int64_t, DataType> types{{0, int8},    {1, int32},   {2, int64},
-                                                      {4, float32}, {5, float64}, {6, text}};
+  constexpr std::array integers{uint8, uint16, uint32, uint64, int8, int16, int32, int64};
+  if (column.physical != Physical::int32 && column.physical != Physical::int64) return type != 5;
+  if (type == 6) column.counts_days = true;
+  if (type == 9 || type == 10) column.time_unit = static_cast<TimeUnit>(type - 8);
+  if (type >= 11 && type <= 18) column.type = integers.at(type - 11);
+  return type != 5;
+}
+
+StoredColumn read_schema_element(Cursor& in, bool is_root) {
+  using enum DataType;
+  constexpr std::array types{int8, int32, int64, int64, float32, float64, text};
   StoredColumn column;
+  bool has_type = false;
+  bool is_plain = true;
   in.fields([&](auto id) {
     if (id == 1) {
-      const auto found = types.find(in.integer());
-      expect(found != types.end(), "a column has an unknown type");
-      column.physical = static_cast<Physical>(found->first);
-      column.type = found->second;
+      const auto type = static_cast<std::uint64_t>(in.integer());
+      has_type = type < types.size();
+      if (has_type) column = {.physical = static_cast<Physical>(type), .type = types.at(type)};
+      if (column.physical == old_timestamp) column.time_unit = TimeUnit::nanoseconds;
     }
-    if (id == 3) column.is_nullable = in.integer() != 0;
+    if (id == 3) {
+      const std::int64_t repetition = in.integer();
+      column.is_nullable = repetition == 1;
+      is_plain &= repetition == 0 || repetition == 1;
+    }
     if (id == 4) column.name = in.text();
-    const bool is_integer =
-        column.physical == Physical::int32 || column.physical == Physical::int64;
-    if (id == 10 && is_integer) read_logical_type(in, column);
+    if (id == 6) is_plain &= apply_converted_type(in.integer(), column);
+    if (id == 10) is_plain &= read_logical_type(in, column);
   });
+  if (!is_root && !(has_type && is_plain)) {
+    throw Unreadable(
+        fmt::format("its column '{:.40}' holds neither integers, float32, float64, dates nor text; "
+                    "convert or drop that column",
+                    column.name));
+  }
   return column;
+}
+
+Compression compression_of(std::int64_t number) {
+  if (number == 3 || number == 4) {
+    throw Unreadable(fmt::format("is compressed with {}; save it with snappy, zstd, gzip or LZ4",
+                                 number == 3 ? "LZO" : "Brotli"));
+  }
+  expect(number >= 0 && number <= 7, "a column has an unknown compression");
+  return static_cast<Compression>(number);
 }
 
 StoredGroup::Chunk read_chunk(Cursor& in) {
   StoredGroup::Chunk chunk;
   const auto read_metadata = [&](auto id) {
+    if (id == 4) chunk.compression = compression_of(in.integer());
     if (id == 7) chunk.bytes = in.integer();
-    if (id == 9 || id == 11) chunk.offset = in.integer();  // a dictionary comes before the data
+    // A dictionary comes before the data. Some writers give 0 if there is none.
+    if (const std::int64_t offset = id == 9 || id == 11 ? in.integer() : 0; offset != 0)
+      chunk.offset = offset;
   };
   in.fields([&](auto id) { id == 3 ? in.fields(read_metadata) : void(); });
   return chunk;
@@ -78,12 +122,6 @@ StoredGroup read_group(Cursor& in) {
   return group;
 }
 
-std::string_view author_of(Cursor in) {
-  std::string_view author;
-  in.fields([&](auto id) { author = id == 6 ? in.text() : author; });
-  return author;
-}
-
 StoredFooter parse(Cursor in) {
   StoredFooter footer;
   std::int64_t rows = 0;
@@ -95,15 +133,20 @@ StoredFooter parse(Cursor in) {
     });
   };
   in.fields([&](auto id) {
-    if (id == 2) in.elements([&] { footer.columns.push_back(read_schema_element(in)); });
+    if (id == 2)
+      in.elements(
+          [&] { footer.columns.push_back(read_schema_element(in, footer.columns.empty())); });
     if (id == 3) rows = in.integer();
     if (id == 4) in.elements([&] { footer.groups.push_back(read_group(in)); });
     if (id == 5) in.elements(read_key_value);
+    if (id == 6) footer.author = in.text();
   });
   expect(footer.columns.size() > 1, "it has no columns");
   footer.columns.erase(footer.columns.begin());  // the root of the schema
+  std::erase_if(footer.groups, [](const StoredGroup& group) { return group.rows == 0; });
   std::int64_t rows_of_groups = 0;
-  for (const StoredGroup& group : footer.groups) {
+  for (StoredGroup& group : footer.groups) {
+    for (StoredGroup::Chunk& chunk : group.chunks) chunk.is_ours = footer.is_ours();
     expect(group.chunks.size() == footer.columns.size(), "a row group lacks a column");
     expect(group.rows > 0 && group.rows < max_group_rows, "a row group has an impossible length");
     rows_of_groups += group.rows;
@@ -121,11 +164,6 @@ StoredFooter read_footer(const InputFile& file) try {
   expect(trailer.ends_with(magic), "it is not Parquet, or is cut short");
   const auto size = static_cast<std::int64_t>(little_endian(trailer.substr(0, 4)));
   const std::string bytes = file.read(end - size, size);
-  if (const auto author = author_of(Cursor(bytes)); !author.starts_with("blockwork ")) {
-    refuse(file.path(), fmt::format("was written by '{}', and Blockwork reads only the Parquet "
-                                    "that it writes; save it as CSV or NetCDF",
-                                    author.substr(0, 60)));
-  }
   StoredFooter footer = parse(Cursor(bytes));
   for (const StoredGroup& group : footer.groups) {
     for (const StoredGroup::Chunk& chunk : group.chunks)
@@ -134,6 +172,8 @@ StoredFooter read_footer(const InputFile& file) try {
   return footer;
 } catch (const Damaged& damage) {
   file.damaged(damage.what());
+} catch (const Unreadable& reason) {
+  refuse(file.path(), reason.what());
 }
 
 }  // namespace bw::io::parquet

@@ -1,168 +1,146 @@
 #include "io/tables/parquet_pages.hpp"
 
 #include <libdeflate.h>
-#include <zstd.h>
 
 #include <algorithm>
-#include <cstring>
+#include <blockwork/errors.hpp>
 
+#include "io/codecs.hpp"
 #include "io/data_type.hpp"
-#include "io/tables/thrift_cursor.hpp"
+#include "io/lz4_block.hpp"
+#include "io/tables/snappy.hpp"
 
 namespace bw::io::parquet {
 namespace {
 
-using Values = std::vector<std::int64_t>;
-
+// A page may be larger than these only in proportion to its stored size.
 constexpr std::int64_t max_page_values = 1 << 20;
 constexpr std::int64_t max_page_bytes = 48 << 20;
 
-// Appends the first `count` values. `packed` has room for them.
-void unpack_bits(std::string_view packed, std::size_t bits, std::size_t count, Values& out) {
-  const std::uint64_t mask = bits == 64 ? UINT64_MAX : (std::uint64_t{1} << bits) - 1;
-  for (std::size_t i = 0; i < count; ++i) {
-    const std::size_t byte = i * bits / 8;
-    __uint128_t wide = 0;
-    if (packed.size() - byte >= sizeof wide) {
-      std::memcpy(&wide, packed.data() + byte, sizeof wide);  // of a fixed size, so it is inlined
-    } else {
-      std::memcpy(&wide, packed.data() + byte, packed.size() - byte);
-    }
-    out.push_back(static_cast<std::int64_t>(wide >> i * bits % 8 & mask));
+std::string decompressed(std::string_view stored, Compression compression, std::size_t bytes) try {
+  if (compression == Compression::snappy) return decode_snappy(stored, bytes);
+  if (compression == Compression::none) {
+    expect(stored.size() == bytes, "a page has an impossible size");
+    return std::string(stored);
   }
-}
-
-// The writer makes one run of all the values of a page.
-Values read_run(Cursor in, std::size_t bits, std::size_t count) {
-  expect(bits <= 32, "a page has values that are too wide");
-  const std::uint64_t head = in.varint();
-  const bool is_packed = head % 2 == 1;
-  expect(head / 2 == (is_packed ? (count + 7) / 8 : count), "a run has the wrong length");
-  Values values;
-  if (is_packed) {
-    unpack_bits(in.take(head / 2 * bits), bits, count, values);
+  std::string text(bytes, '\0');
+  const auto in = std::as_bytes(std::span(stored));
+  const auto out = std::as_writable_bytes(std::span(text));
+  if (compression == Compression::gzip || compression == Compression::zstd) {
+    const Codec codec{compression == Compression::gzip ? Codec::Kind::gzip : Codec::Kind::zstd};
+    decode_chunk({&codec, 1}, 0, {std::ssize(text)}, in, out);
   } else {
-    values.assign(count, static_cast<std::int64_t>(little_endian(in.take((bits + 7) / 8))));
+    expect(decode_lz4(in, out), "a page cannot be decompressed");
   }
-  return values;
+  return text;
+} catch (const Malformed&) {
+  throw Damaged("a page cannot be decompressed");
 }
 
-Values read_deltas(Cursor in, std::size_t count) {
-  constexpr std::size_t miniblocks = 4;
-  constexpr std::size_t miniblock_values = 32;
-  expect(in.varint() == miniblocks * miniblock_values && in.varint() == miniblocks &&
-             in.varint() == count,
-         "a page of integers has the wrong length");
-  Values values{in.zigzag()};
-  values.reserve(count);
-  while (values.size() < count) {
-    const auto least = static_cast<std::uint64_t>(in.zigzag());
-    const std::size_t start = values.size();
-    for (const std::uint8_t bits : in.take(miniblocks)) {
-      const std::size_t wanted = std::min(miniblock_values, count - values.size());
-      if (wanted == 0) break;
-      expect(bits <= 64, "a page has values that are too wide");
-      unpack_bits(in.take(miniblock_values / 8 * bits), bits, wanted, values);
-    }
-    for (std::size_t i = start; i < values.size(); ++i) {
-      values[i] = static_cast<std::int64_t>(least + values[i] + values[i - 1]);  // it wraps around
-    }
-  }
-  values.resize(count);
-  return values;
-}
-
-Values read_present(Cursor in, Physical physical, std::size_t count) {
-  if (physical == Physical::int32 || physical == Physical::int64) return read_deltas(in, count);
-  if (physical == Physical::text) {
-    const std::size_t bits = in.byte();
-    return read_run(in, bits, count);
-  }
-  Values values;
-  if (physical == Physical::boolean) {
-    unpack_bits(in.take((count + 7) / 8), 1, count, values);
-    return values;
-  }
-  values.resize(count);
-  for (int shift = 0; shift < (physical == Physical::float32 ? 32 : 64); shift += 8) {
-    const std::string_view plane = in.take(count);
-    for (std::size_t i = 0; i < count; ++i) {
-      values[i] |= std::int64_t{static_cast<std::uint8_t>(plane[i])} << shift;
-    }
-  }
-  return values;
-}
-
+// The ids of the fields are those of parquet.thrift.
 struct Page {
+  enum Kind : std::uint8_t { data, index, dictionary, data_version2 };
+
   explicit Page(Cursor& in) {
-    std::int64_t compressed_bytes = 0;
+    std::int64_t stored_bytes = 0;
+    const auto read_own_header = [&](std::uint64_t id, bool is_version2) {
+      if (id == 1) count = in.integer();
+      if (id == (is_version2 ? 4 : 2)) encoding = in.integer();
+      if (id == 3 && kind == data) level_encoding = in.integer();
+      if (id == 5 && is_version2) level_bytes = in.integer();
+      if (id == 7 && is_version2) is_compressed = in.boolean();
+    };
     in.fields([&](auto id) {
-      if (id == 1) is_dictionary = in.integer() == 2;
+      if (id == 1) kind = in.integer();
       if (id == 2) bytes = in.integer();
-      if (id == 3) compressed_bytes = in.integer();
+      if (id == 3) stored_bytes = in.integer();
       if (id == 4) crc = static_cast<std::uint32_t>(in.integer());
-      if (id == 5 || id == 7) in.fields([&](auto of) { count = of == 1 ? in.integer() : count; });
+      if (id == 5 || id == 7 || id == 8) in.fields([&](auto of) { read_own_header(of, id == 8); });
     });
-    expect(count > 0 && count <= max_page_values && bytes >= 0 && bytes <= max_page_bytes,
+    stored = in.take(stored_bytes);
+    expect(kind == data || kind == dictionary || kind == data_version2,
+           "a page is of no known kind");
+    expect(count >= 0 && count <= std::max(max_page_values, 256 * stored_bytes) && bytes >= 0 &&
+               bytes <= std::max(max_page_bytes, 2048 * stored_bytes) && level_bytes >= 0 &&
+               level_bytes <= std::min(bytes, stored_bytes),
            "a page has an impossible size");
-    compressed = in.take(compressed_bytes);
   }
 
-  std::string body() const {
-    expect(libdeflate_crc32(0, compressed.data(), compressed.size()) == crc,
+  // In version 2, the marks of nulls come before this, and are not compressed.
+  std::string body(const StoredGroup::Chunk& chunk) const {
+    expect(crc ? libdeflate_crc32(0, stored.data(), stored.size()) == *crc : !chunk.is_ours,
            "a page does not match its checksum");
-    std::string text(bytes, '\0');
-    expect(ZSTD_decompress(text.data(), text.size(), compressed.data(), compressed.size()) ==
-               text.size(),
-           "a page cannot be decompressed");
-    return text;
+    if (bytes == level_bytes) return "";
+    return decompressed(stored.substr(level_bytes),
+                        is_compressed ? chunk.compression : Compression::none, bytes - level_bytes);
   }
 
-  bool is_dictionary = false;
+  std::int64_t kind = data;
   std::int64_t count = 0;
   std::int64_t bytes = 0;
-  std::uint32_t crc = 0;
-  std::string_view compressed;
+  std::int64_t encoding = 0;
+  std::int64_t level_encoding = 0;
+  std::int64_t level_bytes = 0;
+  bool is_compressed = true;
+  std::optional<std::uint32_t> crc;
+  std::string_view stored;
 };
 
-std::vector<std::string> words_in(std::string_view body) {
-  std::vector<std::string> words;
-  for (Cursor in(body); !in.rest().empty();) words.emplace_back(in.take(little_endian(in.take(4))));
-  return words;
+// No checksum covers the header of a page, so that of our own must say what we always write.
+PageEncoding our_encoding(Physical physical) {
+  if (physical == Physical::boolean) return PageEncoding::plain;
+  if (physical == Physical::text) return PageEncoding::dictionary;
+  return physical <= Physical::int64 ? PageEncoding::deltas : PageEncoding::byte_planes;
+}
+
+// Whether each value is there, as 1 or 0. It takes them off the page's body, if they are in that.
+Values read_presence(const Page& page, Cursor& body) {
+  if (page.kind == Page::data_version2)
+    return read_runs(Cursor(page.stored.substr(0, page.level_bytes)), 1, page.count);
+  expect(page.level_encoding == static_cast<int>(PageEncoding::runs),
+         "a page has an unknown encoding");
+  return read_runs(Cursor(body.take(little_endian(body.take(4)))), 1, page.count);
 }
 
 }  // namespace
 
-Values decode_page(std::string_view body, const StoredColumn& column, std::size_t count) {
-  Cursor in(body);
-  if (!column.is_nullable) return read_present(in, column.physical, count);
-  Values values = read_run(Cursor(in.take(little_endian(in.take(4)))), 1, count);
-  const Values present = read_present(in, column.physical, count - std::ranges::count(values, 0));
-  for (auto next = present.begin(); std::int64_t & value : values) {
-    value = value == 0 ? INT64_MIN : *next++;
-  }
-  return values;
-}
-
-DecodedValues decode_pages(std::string_view pages, const StoredColumn& column, std::int64_t first,
+DecodedValues decode_pages(std::string_view pages, const StoredColumn& column,
+                           const StoredGroup::Chunk& chunk, std::int64_t first,
                            std::int64_t count) {
   DecodedValues decoded;
+  Values dictionary;
   for (Cursor in(pages); std::ssize(decoded.values) < count;) {
     const Page page(in);
-    if (page.is_dictionary) {
-      decoded.words = words_in(page.body());
-    } else if (first >= page.count) {
+    if (page.kind != Page::dictionary && first >= page.count) {
       first -= page.count;
-    } else {
-      const Values values = decode_page(page.body(), column, page.count);
-      const std::int64_t end = std::min(page.count, first + count - std::ssize(decoded.values));
-      decoded.values.insert(decoded.values.end(), values.begin() + first, values.begin() + end);
-      first = 0;
+      continue;
     }
+    const std::string text = page.body(chunk);
+    Cursor body(text);
+    if (page.kind == Page::dictionary) {
+      dictionary = read_values(body, 0, column, page.count, {}, decoded.words);
+      continue;
+    }
+    expect(!chunk.is_ours || page.encoding == static_cast<int>(our_encoding(column.physical)),
+           "a page has an unknown encoding");
+    const Values presence = column.is_nullable ? read_presence(page, body) : Values();
+    const Values present =
+        read_values(body, page.encoding, column, page.count - std::ranges::count(presence, 0),
+                    dictionary, decoded.words);
+    const std::int64_t end = std::min(page.count, first + count - std::ssize(decoded.values));
+    decoded.is_null.resize(decoded.values.size() + end - first);
+    if (std::ssize(present) == page.count) {
+      decoded.values.insert(decoded.values.end(), present.begin() + first, present.begin() + end);
+    } else {
+      auto next =
+          present.begin() + (first - std::count(presence.begin(), presence.begin() + first, 0));
+      for (std::int64_t i = first; i < end; ++i) {
+        decoded.is_null[decoded.values.size()] = presence[i] == 0;
+        decoded.values.push_back(presence[i] == 0 ? INT64_MIN : *next++);
+      }
+    }
+    first = 0;
   }
-  const auto has_word = [&](std::uint64_t index) { return index < decoded.words.size(); };
-  expect(column.physical != Physical::text || std::ranges::all_of(decoded.values, has_word),
-         "a value is not in its dictionary");
   return decoded;
 }
 

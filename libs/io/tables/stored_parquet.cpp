@@ -16,6 +16,10 @@ namespace bw::io {
 namespace parquet {
 namespace {
 
+struct MissingInteger {
+  std::string column;
+};
+
 // `all` is the footer's "blockwork_columns".
 Attributes attributes_of(const StoredColumn& column, const nlohmann::json& all) {
   Attributes attributes;
@@ -25,6 +29,7 @@ Attributes attributes_of(const StoredColumn& column, const nlohmann::json& all) 
       if (value.is_number()) attributes[key] = number_attribute({value.get<double>()});
     }
   }
+  if (column.counts_days) attributes["units"] = text_attribute("days since 1970-01-01");
   if (column.time_unit != TimeUnit::none) {
     constexpr std::array prefixes{"", "milli", "micro", "nano"};
     attributes["units"] = text_attribute(
@@ -35,11 +40,13 @@ Attributes attributes_of(const StoredColumn& column, const nlohmann::json& all) 
 
 void append(const DecodedValues& decoded, const StoredColumn& /*column*/,
             std::vector<std::string>& out) {
-  for (const std::int64_t index : decoded.values) out.push_back(decoded.words[index]);
+  for (const std::int64_t index : decoded.values)
+    out.push_back(index < 0 ? "" : decoded.words[index]);
 }
 
 template <class Number>
-void append(const DecodedValues& decoded, const StoredColumn& column, std::vector<Number>& out) {
+void append_numbers(const DecodedValues& decoded, const StoredColumn& column,
+                    std::vector<Number>& out) {
   const auto add_as = [&]<class Stored>(Stored /*zero*/) {
     using Bits = std::conditional_t<sizeof(Stored) == 4, std::int32_t, std::int64_t>;
     for (const std::int64_t value : decoded.values) {
@@ -51,6 +58,19 @@ void append(const DecodedValues& decoded, const StoredColumn& column, std::vecto
   if (column.type == DataType::uint32) return add_as(std::uint32_t{});
   if (column.type == DataType::uint64) return add_as(std::uint64_t{});
   column.physical == Physical::int32 ? add_as(std::int32_t{}) : add_as(std::int64_t{});
+}
+
+// A missing date is the least integer, as in NumPy, and any other missing number is NaN.
+template <class Number>
+void append(const DecodedValues& decoded, const StoredColumn& column, std::vector<Number>& out) {
+  const std::size_t start = out.size();
+  append_numbers(decoded, column, out);
+  if (!column.is_nullable || column.time_unit != TimeUnit::none) return;
+  for (std::size_t i = 0; i < decoded.is_null.size(); ++i) {
+    if (!decoded.is_null[i]) continue;
+    if (std::is_integral_v<Number>) throw MissingInteger{column.name};
+    out[start + i] = std::numeric_limits<Number>::quiet_NaN();
+  }
 }
 
 class StoredParquet final : public StoredTable {
@@ -117,20 +137,24 @@ class StoredParquet final : public StoredTable {
     std::vector<Bytes> chunks;
     std::vector<InputFile::Range> ranges;
     for (const Wanted& wanted : all) {
-      const auto [offset, size] = group.chunks[wanted.column];
-      Bytes& chunk = chunks.emplace_back(size);
-      ranges.push_back({file.get(), offset, {{chunk.data(), chunk.size()}}});
+      const StoredGroup::Chunk& place = group.chunks[wanted.column];
+      Bytes& chunk = chunks.emplace_back(place.bytes);
+      ranges.push_back({file.get(), place.offset, {{chunk.data(), chunk.size()}}});
     }
     InputFile::read_all(ranges);
     file->check_unchanged();
     try {
       for (std::size_t i = 0; i < all.size(); ++i) {
         const StoredColumn& column = stored_[all[i].column];
-        const DecodedValues decoded = decode_pages(chunks[i].text(), column, first, count);
+        const DecodedValues decoded =
+            decode_pages(chunks[i].text(), column, group.chunks[all[i].column], first, count);
         std::visit([&](auto* out) { append(decoded, column, *out); }, all[i].values);
       }
     } catch (const Damaged& damage) {
       file->damaged(damage.what());
+    } catch (const MissingInteger& missing) {
+      refuse(file->path(),
+             fmt::format("'{}' lacks a value in some rows; fill or drop those", missing.column));
     }
   }
 

@@ -12,6 +12,8 @@ KeptRows::KeptRows(const Destination& destination, const Schema& schema) : rest(
   const std::int64_t kept = destination.succession().kept;
   for (std::int64_t rows = 0; const std::string& file : files_of_parquet(destination.path())) {
     StoredFooter footer = read_footer(*InputFile::open(file));
+    if (!footer.is_ours())
+      refuse(file, "has been saved by another program, so it cannot be added to");
     if (!std::ranges::equal(footer.columns, schema, is_same)) refuse(file, "has other columns");
     for (StoredGroup& group : footer.groups) {
       rows += group.rows;
