@@ -26,7 +26,8 @@ using Name = std::array<char, (1 << 16) + 1>;
 
 class NetcdfHeader {
  public:
-  NetcdfHeader(const InputFile& file, void* image) : path_(file.path()) {
+  NetcdfHeader(const InputFile& file, void* image)
+      : file_(file), image_(image), path_(file.path()) {
     // The library would take a relative path that looks like a URL for one, and a backslash for a
     // slash.
     std::string name = std::filesystem::absolute(path_);
@@ -106,7 +107,9 @@ class NetcdfHeader {
 
  private:
   void check(int status) const {
-    if (status != NC_NOERR) refuse(path_, fmt::format("cannot be read ({})", nc_strerror(status)));
+    if (status == NC_NOERR) return;
+    refuse_newer_hdf5(file_, image_);
+    refuse(path_, fmt::format("cannot be read ({})", nc_strerror(status)));
   }
 
   VariableInfo variable(int id) const {
@@ -152,6 +155,8 @@ class NetcdfHeader {
     return attribute;
   }
 
+  const InputFile& file_;
+  void* image_;
   const std::string& path_;
   int id_ = -1;
   mutable Name name_{};  // the last that the library gave

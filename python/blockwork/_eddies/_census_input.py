@@ -103,11 +103,12 @@ def input_for(dataset: Any, options: dict[str, Any], rereadable: Iterable[Any]) 
 
 
 def _summary_of(paths: list[str], options: Mapping[str, Any]) -> str | None:
-    """None if the files have a codec, a type or repeated maps that only xarray can read."""
+    """None if the files have a format, a codec, a type or repeated maps that only xarray can read."""
     try:
         return _model_grids.recognise(paths, options).summary
     except BadInput as error:
-        if re.search("uses the unknown codec|does not hold integers, float32|has a map for each", str(error)):
+        if re.search("uses the unknown codec|does not hold integers, float32|has a map for each|format of HDF5",
+                     str(error)):
             return None
         raise
 
