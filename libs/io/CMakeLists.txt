@@ -4,7 +4,7 @@ add_library(blockwork_io STATIC ${sources})
 add_library(Blockwork::io ALIAS blockwork_io)
 target_include_directories(blockwork_io PUBLIC ${PROJECT_SOURCE_DIR}/libs)
 set(dependencies fmt::fmt Threads::Threads external::json external::xxhash external::blosc external::bzip2
-                 external::deflate external::highway external::isal external::lz4 external::szip external::zstd)
+                 external::deflate external::highway external::isal external::lz4 external::sodium external::szip external::zstd)
 if(BLOCKWORK_WITH_NETCDF)
   list(APPEND dependencies external::netcdf external::hdf5_hl external::hdf5)
 endif()

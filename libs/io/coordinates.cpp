@@ -10,6 +10,7 @@
 #include <set>
 
 #include "base/threads.hpp"
+#include "io/references/references.hpp"
 #include "io/variable_layout.hpp"
 
 namespace bw::io {
@@ -210,6 +211,14 @@ std::uint64_t digest_of_stored_labels(const FileIndex& file, std::size_t variabl
     const std::int64_t bytes = std::reduce(shape.begin(), shape.end(), 1L, std::multiplies());
     if (bytes == 0) return 0;
     return digest_of_labels(InputFile::open(file.path)->read(place->offset, bytes), shape.back());
+  }
+  if (const auto* referenced = std::get_if<ReferencedChunks>(&storage.chunks)) {
+    std::string chunks;
+    for (const ReferencedChunks::Entry& entry : referenced->entries) {
+      const ChunkLocation chunk = locate_referenced_chunk(storage, entry.chunk, file.opening);
+      chunks += chunk.file->read(chunk.offset, chunk.bytes);
+    }
+    return XXH3_64bits(chunks.data(), chunks.size());
   }
   if (storage.directory.empty()) return storage.digest;  // the NetCDF library has read them
   std::string chunks;

@@ -72,6 +72,29 @@ struct ZarrChunks {
   std::vector<int> surplus_axes{};  // which its keys have too: see description.hpp
 };
 
+// Chunks that lie in other files, or in the references that say so: see references/references.hpp.
+struct ReferencedChunks {
+  struct Place {
+    static constexpr std::int64_t no_file = -1;     // The bytes are among the inlined ones.
+    static constexpr std::int64_t whole_file = -1;  // as its bytes, until that has been pinned
+    std::int64_t file = no_file;
+    std::int64_t offset = 0;
+    std::int64_t bytes = 0;
+  };
+  struct Entry {
+    std::int64_t chunk = 0;
+    Place place;
+  };
+  struct File {
+    std::string path;
+    FileVersion version;
+  };
+  std::vector<Entry> entries{};  // by rising chunk. One that is absent was never written.
+  std::vector<File> files{};
+  Bytes inlined{};
+  bool is_remote = false;  // Some of the files are.
+};
+
 // What the value with which NetCDF fills cells by default is, if there is no `_FillValue`. Zarr has
 // no such rule, and nor have bytes that were written without filling.
 enum class DefaultFill : std::uint8_t { is_missing, is_number };
@@ -88,7 +111,10 @@ struct Storage {
   Coords extent;  // what the file holds of the shape; less if other variables have more records
   Coords chunk_shape;
   std::vector<Codec> codecs;  // in the order in which the writer applied them
-  std::variant<ChunkList, InMemory, Contiguous, Hdf5BTree, Hdf5NewIndex, ZarrChunks> chunks;
+  std::variant<ChunkList, InMemory, Contiguous, Hdf5BTree, Hdf5NewIndex, ZarrChunks,
+               ReferencedChunks>
+      chunks;
+  bool is_referenced = false;  // It stays so when the cells have been moved into memory.
   // For joining files: see coordinates.hpp. Coordinates that have the same digest are taken to be
   // equal without being read. It is 0 for other variables.
   bool is_auxiliary_coordinate = false;

@@ -131,9 +131,14 @@ void InputFile::read_all(std::span<const Range> ranges, const OnEnd& on_end,
     on_progress();
     if (--steps_left[range] == 0) on_end(range, errors[range]);
   };
-  if (!steps.empty() && objects::is_url(steps[0].file->path()))
-    return RemoteFile::read_steps(steps, end_step, on_progress);
+  std::vector<Range> requests;
+  std::vector<std::size_t> step_of_request;
   for (std::size_t i = 0; i < steps.size(); ++i) {
+    if (dynamic_cast<const RemoteFile*>(steps[i].file) != nullptr) {
+      requests.push_back(std::move(steps[i]));
+      step_of_request.push_back(i);
+      continue;
+    }
     std::exception_ptr error;
     try {
       if (!errors[range_of_step[i]]) steps[i].file->read_cells(steps[i].offset, steps[i].outs);
@@ -142,6 +147,10 @@ void InputFile::read_all(std::span<const Range> ranges, const OnEnd& on_end,
     }
     end_step(i, error);
   }
+  const auto end_request = [&](std::size_t request, const std::exception_ptr& error) {
+    end_step(step_of_request[request], error);
+  };
+  if (!requests.empty()) RemoteFile::read_steps(requests, end_request, on_progress);
 }
 
 void InputFile::damaged(const std::string& what) const {

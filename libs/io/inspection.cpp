@@ -20,6 +20,7 @@
 #include "io/formats/zarr_chunks.hpp"
 #include "io/input_packings.hpp"
 #include "io/missing_values.hpp"
+#include "io/references/references.hpp"
 #include "io/slow_start.hpp"
 #include "io/stored_array.hpp"
 #include "objects/client.hpp"
@@ -60,6 +61,7 @@ FileIndex inspect_remote(const std::string& url) {
   try {
     const auto file = url.ends_with('/') ? nullptr : InputFile::open_if_present(url);
     if (!file) refuse(url, "cannot be read: there is no such object or Zarr store");
+    if (std::optional<FileIndex> store = inspect_json_references(*file)) return std::move(*store);
     return inspect_netcdf(*file);
   } catch (const BadInput&) {
     try {
@@ -72,12 +74,14 @@ FileIndex inspect_remote(const std::string& url) {
 }
 
 FileIndex inspect_header(const std::string& path) {
+  if (std::optional<FileIndex> store = inspect_kept_references(path)) return std::move(*store);
   if (objects::is_url(path)) return inspect_remote(path);
   const std::shared_ptr<const InputFile> file = InputFile::open_and_cache(path);
   if (!file) refuse_unknown_scheme(path);
   if (!file) refuse(path, "cannot be read: No such file or directory");
-  if (!file->is_directory()) return inspect_netcdf(*file);
-  std::optional<FileIndex> store = inspect_zarr(path);
+  std::optional<FileIndex> store =
+      file->is_directory() ? inspect_zarr(path) : inspect_json_references(*file);
+  if (!store && !file->is_directory()) return inspect_netcdf(*file);
   if (!store) refuse(path, "is a directory, but not a Zarr store; name the files in it");
   return std::move(*store);
 }
@@ -107,6 +111,10 @@ void read_coordinate(const std::shared_ptr<FileIndex>& index, std::size_t variab
       files.try_emplace(storage.directory + "/" + key);
     }
     storage.metadata.insert(storage.metadata.end(), files.begin(), files.end());
+  }
+  if (const auto* referenced = std::get_if<ReferencedChunks>(&storage.chunks)) {
+    for (const auto& [path, version] : referenced->files)
+      storage.metadata.emplace_back(path, version.stamp);
   }
   storage.chunks = InMemory{cells.slice(0, bytes)};
   storage.chunk_shape = storage.extent = storage.shape;

@@ -8,6 +8,7 @@
 
 #include "base/threads.hpp"
 #include "io/formats/formats.hpp"
+#include "io/references/references.hpp"
 
 namespace bw::io {
 namespace {
@@ -57,13 +58,38 @@ void InputList::add(const FileIndex& file, std::size_t variable) {
       files_.emplace_hint(files_.end(), one.path, one.stamp);
   } else if (directory.empty()) {
     files_[file.path] = file.version.stamp;
+  } else if (file.storage[variable].is_referenced) {
+    add_referenced({&file, variable});
   } else {
     arrays_[{directory, file.opening}] = {&file, variable};
   }
 }
 
+void InputList::add_referenced(const ChunkListing::Array& array) {
+  const FileIndex& file = *array.file;
+  if (!referenced_.emplace(&file, array.variable).second) return;
+  if (is_kept_references(file.path)) kept_[file.path] = file.version.stamp;
+  const auto add = [&](const std::string& path, FileStamp stamp) {
+    const FileStamp known = files_.emplace(path, stamp).first->second;
+    if (known != stamp) detail::refuse_change(path, known, stamp);
+  };
+  std::vector<std::size_t> used = coordinates_of(array);
+  used.push_back(array.variable);
+  for (const std::size_t variable : used) {
+    for (const auto& [path, stamp] : file.storage[variable].metadata)
+      add(path, stamp.value_or(FileStamp()));
+  }
+  if (const auto* chunks = std::get_if<ReferencedChunks>(&array.storage().chunks)) {
+    for (const auto& [path, version] : chunks->files) add(path, version.stamp);
+  }
+}
+
 Rereadable InputList::rereadable() const {
   Rereadable input{.inspected = {files_.begin(), files_.end()}};
+  for (const auto& [path, stamp] : kept_) {
+    input.inspected.emplace_back(path, stamp);
+    input.checks.emplace(path, [] {});
+  }
   std::vector<ChunkListing::Array> listed;
   for (const auto& [key, array] : arrays_) {
     if (std::holds_alternative<ZarrChunks>(array.storage().chunks)) listed.push_back(array);

@@ -17,8 +17,12 @@ class InputList {
   Rereadable rereadable() const;
 
  private:
+  void add_referenced(const ChunkListing::Array& array);
+
   std::map<std::string, FileStamp> files_;
-  std::set<const Stretch*> stretches_;  // whose files are among those
+  std::set<const Stretch*> stretches_;                             // whose files are among those
+  std::set<std::pair<const FileIndex*, std::size_t>> referenced_;  // likewise
+  std::map<std::string, FileStamp> kept_;  // references in memory, which cannot change
   // By directory and opening. No inspection has looked at their chunks.
   std::map<std::pair<std::string, std::uint64_t>, ChunkListing::Array> arrays_;
 };

@@ -13,6 +13,7 @@
 #include "io/formats/hdf5_index.hpp"
 #include "io/formats/hdf5_new_indexes.hpp"
 #include "io/formats/zarr_chunks.hpp"
+#include "io/references/references.hpp"
 #include "io/reorder.hpp"
 #include "io/rereadable.hpp"
 #include "io/stretch.hpp"
@@ -57,6 +58,19 @@ Coords count_chunks(const Coords& shape, const Coords& chunk_shape) {
   return counts;
 }
 
+// The files that references join mostly have equally many records. If they do not hold whole
+// records, each chunk is taken to lie alone.
+Coords shape_of_a_file(const ReferencedChunks& chunks, const Storage& storage) {
+  const Coords counts = count_chunks(storage.shape, storage.chunk_shape);
+  const std::int64_t in_a_record = counts.product() / std::max<std::int64_t>(counts[0], 1);
+  const std::int64_t in_a_file =
+      std::ssize(chunks.entries) / std::max(std::ssize(chunks.files), 1L);
+  if (in_a_file < std::max<std::int64_t>(in_a_record, 1)) return storage.chunk_shape;
+  Coords shape = storage.shape;
+  shape[0] = in_a_file / in_a_record * storage.chunk_shape[0];
+  return shape;
+}
+
 void fill(std::span<std::byte> cells, const std::string& value) {
   if (cells.empty()) return;
   std::memcpy(cells.data(), value.data(), value.size());
@@ -95,6 +109,8 @@ StoredArray::StoredArray(std::shared_ptr<const FileIndex> file, std::size_t vari
 }
 
 Coords StoredArray::object_shape() const {
+  if (const auto* referenced = std::get_if<ReferencedChunks>(&storage_.chunks))
+    return shape_of_a_file(*referenced, storage_);
   const auto* zarr = std::get_if<ZarrChunks>(&storage_.chunks);
   Coords shape = zarr != nullptr ? storage_.chunk_shape : shape_;
   if (stretch_ != nullptr) shape[0] = stretch_->records_in_a_file();
@@ -131,6 +147,8 @@ bool StoredArray::is_compressed() const {
 
 bool StoredArray::is_remote() const {
   if (supplier_ != nullptr) return supplier_->is_remote;
+  if (const auto* referenced = std::get_if<ReferencedChunks>(&storage_.chunks))
+    return referenced->is_remote;
   return !is_in_memory() && objects::is_url(file_->path);
 }
 
@@ -138,6 +156,13 @@ bool StoredArray::is_in_memory() const { return std::holds_alternative<InMemory>
 
 void StoredArray::check_unchanged() const {
   if (is_in_memory()) return;
+  if (const auto* referenced = std::get_if<ReferencedChunks>(&storage_.chunks)) {
+    decltype(Storage::metadata) local;  // Each read of an object names its version.
+    for (const auto& [path, version] : referenced->files) {
+      if (!objects::is_url(path)) local.emplace_back(path, version.stamp);
+    }
+    check_metadata_unchanged(local);
+  }
   if (!storage_.directory.empty()) return check_metadata_unchanged(storage_.metadata);
   InputFile::open_cached(file_->path, file_->version, file_->opening)->check_unchanged();
 }
@@ -179,7 +204,8 @@ Box StoredArray::chunk_box(std::int64_t chunk) const {
 }
 
 bool StoredArray::is_in_one_file() const {
-  return !std::holds_alternative<ZarrChunks>(storage_.chunks);
+  return !std::holds_alternative<ZarrChunks>(storage_.chunks) &&
+         !std::holds_alternative<ReferencedChunks>(storage_.chunks);
 }
 
 bool StoredArray::is_on_shared_file_system() const noexcept {
@@ -195,12 +221,16 @@ bool StoredArray::is_on_shared_file_system() const noexcept {
 
 bool StoredArray::asks_store_to_locate() const {
   const auto* zarr = std::get_if<ZarrChunks>(&storage_.chunks);
-  if (!is_remote()) return false;
+  if (!is_remote() || storage_.is_referenced) return false;
   if (zarr != nullptr) return zarr->shards || !ChunkListing::of(storage_.directory, opening_);
   return stretch_ != nullptr || !std::holds_alternative<Contiguous>(storage_.chunks);
 }
 
 ChunkLocation StoredArray::locate_stored(const Coords& position) const {
+  if (storage_.is_referenced) {
+    return locate_referenced_chunk(
+        storage_, index_of(position, count_chunks(shape_, storage_.chunk_shape)), file_->opening);
+  }
   if (!is_in_one_file()) return locate_zarr_chunk(storage_, position, id_, opening_);
   if (stretch_ != nullptr) {
     const std::int64_t in_a_file = stretch_->records_in_a_file() / storage_.chunk_shape[0];

@@ -16,6 +16,7 @@ void check_types(const Attributes& attributes) {
 
 void check_chunks(const Storage& storage) {
   require(!std::holds_alternative<ZarrChunks>(storage.chunks));
+  require(!std::holds_alternative<ReferencedChunks>(storage.chunks));
   if (const auto* memory = std::get_if<InMemory>(&storage.chunks)) {
     const std::int64_t bytes = storage.shape.product() * storage.encoding.cell_bytes();
     require(std::ssize(memory->cells) == bytes && storage.codecs.empty());

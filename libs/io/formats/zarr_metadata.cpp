@@ -333,28 +333,36 @@ void add_array(FileIndex& index, Array described, const std::string& directory,
 
 }  // namespace
 
-Json parse_zarr_json(std::string_view text) {
+std::string as_strict_json(std::string_view text) {
   constexpr int max_depth = 64;  // comparing and copying documents are recursive
   std::string strict;
+  strict.reserve(text.size());
+  std::size_t copied = 0;
   bool is_in_string = false;
   int depth = 0;
-  while (!text.empty()) {
-    std::size_t length = is_in_string && text[0] == '\\' ? 2 : 1;
-    const char* quote = "";
-    if (text[0] == '"') {
+  for (std::size_t at = 0; at < text.size(); ++at) {
+    const char letter = text[at];
+    if (letter == '"') {
       is_in_string = !is_in_string;
-    } else if (!is_in_string) {
-      depth += (text[0] == '[' || text[0] == '{') - (text[0] == ']' || text[0] == '}');
-      require(depth <= max_depth, "it is nested too deeply");
+    } else if (is_in_string) {
+      at += letter == '\\' ? 1 : 0;
+    } else if (letter == 'N' || letter == 'I' || letter == '-') {
       for (const std::string_view word : {"NaN", "Infinity", "-Infinity"}) {
-        if (text.starts_with(word)) std::tie(length, quote) = std::pair(word.size(), "\"");
+        if (!text.substr(at).starts_with(word)) continue;
+        strict.append(text, copied, at - copied).append("\"").append(word).append("\"");
+        copied = at + word.size();
+        at = copied - 1;
       }
+    } else {
+      depth += (letter == '[' || letter == '{') - (letter == ']' || letter == '}');
+      require(depth <= max_depth, "it is nested too deeply");
     }
-    strict.append(quote).append(text.substr(0, length)).append(quote);
-    text.remove_prefix(std::min(length, text.size()));
   }
-  return Json::parse(strict);
+  strict.append(text, copied);
+  return strict;
 }
+
+Json parse_zarr_json(std::string_view text) { return Json::parse(as_strict_json(text)); }
 
 bool names_netcdf(const Attributes& of_store) {
   return of_store.contains("_NCProperties") || of_store.contains("_nczarr_superblock");

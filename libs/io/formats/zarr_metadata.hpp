@@ -7,7 +7,8 @@
 
 namespace bw::io {
 
-// Also accepts NaN and Infinity, which Python writes, and gives them as strings.
+// Turns NaN and Infinity, which Python writes, into strings, and refuses deep nesting.
+std::string as_strict_json(std::string_view text);
 Json parse_zarr_json(std::string_view text);
 
 // Whether the attributes of a store say that the NetCDF library has written it.

@@ -10,6 +10,7 @@
 #include "io/formats/formats.hpp"
 #include "io/formats/zarr_chunks.hpp"
 #include "io/formats/zarr_metadata.hpp"
+#include "io/references/references.hpp"
 #include "io/remote/patterns.hpp"
 #include "io/rereadable.hpp"
 #include "objects/url.hpp"
@@ -49,6 +50,8 @@ class StoreReader {
       if (const std::optional<Json> root = may_be_version3() ? read("zarr.json") : std::nullopt) {
         inspect_version3(*root);
       } else if (const std::optional<Json> consolidated = read(".zmetadata")) {
+        if (consolidated->contains("record_size"))
+          return inspect_parquet_references(root_, *consolidated, used_.at(document_));
         inspect_consolidated_version2(consolidated->at("metadata"));
       } else if (!inspect_version2()) {
         return std::nullopt;

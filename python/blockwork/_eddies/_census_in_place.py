@@ -15,6 +15,7 @@ from .._reading import _versions
 from ._census_description import VELOCITIES, dates_beside_axes, open_file, used_names
 from .._reading._lazy import NOT_RECOGNISED, require
 from .._reading._packing import is_packed_alike
+from .._reading._references import SCHEME
 from .._reading._xarray import _array_in_file
 
 _DECODERS = {"ImplicitToExplicitIndexingAdapter", "MemoryCachedArray", "CopyOnWriteArray",
@@ -31,7 +32,7 @@ def _file_behind(array: Any, name: str) -> tuple[str, tuple[int, ...]]:
     path, stored_name = _array_in_file(array)
     if stored_name is None:  # an array of a Zarr store
         path, stored_name = os.path.split(path)
-    require(stored_name == name)
+    require(stored_name == name and not path.startswith(SCHEME))  # those are known only array by array
     return path, array.shape
 
 

@@ -11,6 +11,8 @@ from typing import Any
 
 from .._fingerprint import _identity
 from . import _stamps
+from ._reference_stores import is_of_references
+from ._references import places_of_references
 
 
 def places_of(source: Any) -> Iterator[str]:
@@ -31,7 +33,9 @@ def places_of(source: Any) -> Iterator[str]:
 def _of_leaf(leaf: Any) -> Iterator[str]:
     array = leaf._array if type(leaf).__name__ == "ZarrArrayWrapper" else leaf
     package = type(array).__module__.partition(".")[0]
-    if package == "zarr":
+    if package == "zarr" and is_of_references(array):
+        yield from places_of_references(array)
+    elif package == "zarr":
         yield from (f"{store.rstrip('/')}/{array.path}".rstrip("/") for store in _of_store(array.store))
     elif package == "h5py" and array:
         # For one of Python's file objects, h5py keeps only its repr.

@@ -15,6 +15,8 @@ from .. import _engine
 from .._workers import _state
 from . import _reader_process
 from .._errors import BadInput, JobFailed, warn
+from ._reference_stores import digest_of_references, is_of_references
+from ._references import refuse_if_unsound
 from ._stamps import GONE, Chunks, Version, header_of, is_other_header, place_of, without_secrets
 from ._xarray import close_at_exit, path_of
 
@@ -91,11 +93,16 @@ class RemoteInput(contextlib.AbstractContextManager):
 
     def _add(self, array: Any, name: str, where: Any, is_watched: bool) -> None:
         key = where if isinstance(where, (str, tuple)) else id(array)
+        if (is_referenced := is_of_references(array)) and not is_watched:
+            refuse_if_unsound(array)
         with _refusing(name := without_secrets(name)):
-            listed_as = (path_of(array), f"{array.path}/") if is_watched and where is array else None
+            is_listed = is_watched and where is array and not is_referenced
+            listed_as = (path_of(array), f"{array.path}/") if is_listed else None
             place = self._places.get(key) or _Place(name, pickle_of(where), is_watched, listed_as)
             if not is_watched:
                 self._places[key] = place
+            elif is_referenced:
+                place.stamp = digest_of_references(array)
             elif listed_as is None:
                 place.etag = self._etag_of(path_of(array) or "")
             # netCDF4's own variables have no pickle. Its library connects again, and their reads pass us by.
