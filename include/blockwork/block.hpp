@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <blockwork/bytes.hpp>
 #include <blockwork/grid.hpp>
 #include <blockwork/serialize.hpp>
@@ -12,6 +13,10 @@ namespace detail {
 
 // The serial number of the Job that is running, in the launcher and in its workers; else 0.
 extern std::uint32_t running_job;
+
+// Throws BadInput if this thread is declaring a loop or a condition of that job, and the merge was
+// declared before it.
+void check_handle_may_change(std::uint32_t job, std::uint32_t merge);
 
 // Takes what a callback emits for the output with this index in the plan.
 class PieceSink {
@@ -47,9 +52,24 @@ struct Site {
 }  // namespace detail
 
 // Names the result of a merge. Later callbacks read it with Block::get, and main with Result::get.
-// It is a small value: capture it by copy.
+// It is a small value: capture it by copy. To carry a value around a loop, use Job::update.
 template <class T>
 struct Merged {
+  Merged(const Merged&) = default;
+  Merged() = default;
+  explicit Merged(std::uint32_t merge) : index(merge) {}
+  Merged(std::uint32_t merge, std::uint32_t serial) : index(merge), job(serial) {}
+
+  // Throws BadInput inside a loop or a condition, if this names a merge from before that. Its steps
+  // are declared only once, so an assignment cannot follow the iterations as the plan runs.
+  Merged& operator=(const Merged& other) {
+    if (this == &other) return *this;
+    if (index != other.index) detail::check_handle_may_change(job, index);
+    index = other.index;
+    job = other.job;
+    return *this;
+  }
+
   std::uint32_t index = UINT32_MAX;
   std::uint32_t job = 0;  // its serial number
 };
@@ -67,7 +87,9 @@ class MergedValues {
           "reference and is gone");
     }
     if (merged.index >= values_.size() || !values_[merged.index]) {
-      throw std::logic_error("a merged value was read before its merge had run");
+      throw std::logic_error(
+          "a merged value was read before its merge had run: to carry one around a loop, merge "
+          "before the loop, and call job.update(carried, job.merge(...)) inside it");
     }
     const Value& value = *values_[merged.index];
     if (!value.decoded) value.decoded = std::make_shared<const T>(from_bytes<T>(value.bytes));
@@ -84,6 +106,12 @@ class MergedValues {
   void set(std::uint32_t index, Bytes bytes) {
     if (index >= values_.size()) values_.resize(index + 1);
     values_[index] = std::make_shared<const Value>(Value{std::move(bytes), nullptr});
+  }
+
+  // If `source` has not run, then `target` has no value either.
+  void copy(std::uint32_t target, std::uint32_t source) {
+    values_.resize(std::max<std::size_t>(values_.size(), std::max(target, source) + 1));
+    values_[target] = values_[source];
   }
 
   void serialize(auto& archive) { archive(values_); }

@@ -95,6 +95,10 @@ void bind_merges(nb::module_& module, nb::class_<Job>& job) {
   nb::class_<bw::MergeHints>(module, "MergeHints")
       .def(nb::init<std::vector<std::uint32_t>, bw::Split>());
   job.def("merge", merge)
+      .def("update",
+           [](Job& job, std::uint32_t target, std::uint32_t source) {
+             job.plan().add(bw::detail::Update{target, source});
+           })
       .def("gather", gather)
       .def("merge_along", merge_along)
       .def("scan", scan, "value_of"_a, "initial"_a.none(), "combine"_a, "receive"_a, "hints"_a)

@@ -16,9 +16,41 @@ bool is_over_windows(const Step& step) {
   return std::holds_alternative<Loop>(step) && std::get<Loop>(step).over_windows;
 }
 
+// A loop or a condition whose steps this thread is declaring.
+struct OpenScope {
+  std::uint32_t job;
+  std::uint32_t merges_before;
+};
+thread_local std::vector<OpenScope> open_scopes;
+
+std::uint32_t open_scope(Plan& plan, auto step) {
+  plan.add(std::move(step));
+  open_scopes.push_back({plan.serial, plan.merge_count});
+  return plan.steps.size() - 1;
+}
+
+auto innermost_scope_of(std::uint32_t job) {
+  return std::ranges::find(open_scopes.rbegin(), open_scopes.rend(), job, &OpenScope::job);
+}
+
+void close_scope(const Plan& plan) {
+  const auto scope = innermost_scope_of(plan.serial);
+  if (scope != open_scopes.rend()) open_scopes.erase(std::next(scope).base());
+}
+
 }  // namespace
 
 std::uint32_t running_job = 0;
+
+void check_handle_may_change(std::uint32_t job, std::uint32_t merge) {
+  const auto scope = innermost_scope_of(job);
+  if (scope == open_scopes.rend() || merge >= scope->merges_before) return;
+  throw BadInput(
+      "a Merged from before a loop or a condition is assigned inside it, but its steps are "
+      "declared "
+      "only once, and would not follow that: in place of `sum = job.merge(...)`, write "
+      "`job.update(sum, job.merge(...))`");
+}
 
 std::uint32_t next_serial() {
   static std::atomic<std::uint32_t> last;
@@ -59,9 +91,15 @@ std::uint32_t Plan::add_merge(Merge merge, MergeHints merge_hints) {
   return merge_count++;
 }
 
+void Plan::add_update(Update update, std::uint32_t target_job, std::uint32_t source_job) {
+  if (target_job != serial || source_job != serial) {
+    throw BadInput("update takes two merges of this job: give the first a value before the loop");
+  }
+  add(update);
+}
+
 std::uint32_t Plan::open_loop(std::optional<std::int64_t> count) {
-  add(Loop{nullptr, still_open, count});
-  return steps.size() - 1;
+  return open_scope(*this, Loop{nullptr, still_open, count});
 }
 
 void Plan::close_repeat(std::uint32_t scope) {
@@ -76,11 +114,11 @@ void Plan::close_loop(std::uint32_t scope, Condition again, Decider decider) {
   loop.end = steps.size();
   loop.decider = decider;
   add(EndLoop{scope});
+  close_scope(*this);
 }
 
 std::uint32_t Plan::open_when(Condition holds) {
-  add(When{std::move(holds), still_open, Decider::root});
-  return steps.size() - 1;
+  return open_scope(*this, When{std::move(holds), still_open, Decider::root});
 }
 
 std::uint32_t Plan::open_every(std::int64_t period) {
@@ -91,11 +129,13 @@ std::uint32_t Plan::open_every(std::int64_t period) {
   const auto is_due = [period, count = std::get<Loop>(*loop).count](const PlanContext& now) {
     return (now.iteration() + 1) % period == 0 || now.iteration() + 1 == count;
   };
-  add(When{is_due, still_open, Decider::each_worker, period});
-  return steps.size() - 1;
+  return open_scope(*this, When{is_due, still_open, Decider::each_worker, period});
 }
 
-void Plan::close_when(std::uint32_t scope) { std::get<When>(steps[scope]).end = steps.size(); }
+void Plan::close_when(std::uint32_t scope) {
+  std::get<When>(steps[scope]).end = steps.size();
+  close_scope(*this);
+}
 
 Site Plan::next_site() const {
   // The windows of a job that slides count as its outermost loop.
@@ -127,6 +167,7 @@ std::string Plan::name_of_step(std::uint32_t index) const {
   if (const auto* merge = std::get_if<Merge>(&step)) return merge->scan ? "scan" : "merge";
   if (std::holds_alternative<Exchange>(step)) return "exchange";
   if (std::holds_alternative<Route>(step)) return "redistribute";
+  if (std::holds_alternative<Update>(step)) return "update";
   return std::holds_alternative<GroupMerge>(step) ? "merge_along" : "condition";
 }
 

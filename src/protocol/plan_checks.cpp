@@ -120,6 +120,7 @@ Bytes describe(const detail::Loop& loop) {
   return to_bytes(type_of(again), end, count, decider, over_windows);
 }
 Bytes describe(const detail::EndLoop& end) { return to_bytes(end); }
+Bytes describe(const detail::Update& update) { return to_bytes(update); }
 Bytes describe(const detail::When& when) {
   const auto& [holds, end, decider, period] = when;
   return to_bytes(type_of(holds), end, decider, period);

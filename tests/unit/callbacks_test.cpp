@@ -35,6 +35,59 @@ TEST(Callbacks, CombineMayHandBackTheEarlierValueToBeMoved) {
   EXPECT_EQ(folded_by([](Text& a, Text& b) -> Text&& { return std::move(a += b); }), "abc");
 }
 
+TEST(Callbacks, TheStandardExtremesSkipNanWhereverItStands) {
+  for (std::size_t land = 0; land < 5; ++land) {
+    std::vector<Bytes> values;
+    for (const double value : {3.0, 9.0, 1.0, 4.0}) values.push_back(to_bytes(value));
+    values.insert(values.begin() + land, to_bytes(std::nan("")));
+    EXPECT_EQ(detail::fold<double>(values, std::ranges::max), 9);
+    EXPECT_EQ(detail::fold<double>(values, std::ranges::min), 1);
+    EXPECT_EQ(from_bytes<double>(detail::fold_arrays<double>(values, std::ranges::max)), 9);
+  }
+  const std::array all_land{to_bytes(NAN), to_bytes(NAN)};
+  EXPECT_TRUE(std::isnan(detail::fold<float>(all_land, std::ranges::max)));
+}
+
+TEST(Callbacks, TheStandardExtremesRefuseAPairWithNan) {
+  using Found = std::pair<double, int>;
+  std::vector values{to_bytes(Found(1, 0)), to_bytes(Found(9, 1)), to_bytes(Found(9, 2))};
+  EXPECT_EQ(detail::fold<Found>(values, std::ranges::max), Found(9, 2));
+  values[1] = to_bytes(Found(NAN, 1));
+  EXPECT_THROW(detail::fold<Found>(values, std::ranges::max), BadInput);
+}
+
+TEST(Callbacks, AMergedFromBeforeAScopeIsNotAssignedInsideIt) {
+  const auto with_two_merges = [](const auto& declare) {
+    Job<int> job(RunOptions(), {.blocks = 1});
+    const auto merge = [&] { return job.merge([](int value) { return value; }, std::plus()); };
+    Merged<int> first = merge();
+    Merged<int> second = merge();
+    declare(job, merge, first, second);
+  };
+  const auto always = [](const PlanContext&) { return true; };
+  EXPECT_THROW(with_two_merges([](auto& job, auto& merge, auto& first, auto&) {
+                 job.repeat(2, [&] { first = merge(); });
+               }),
+               BadInput);
+  EXPECT_THROW(with_two_merges([](auto& job, auto&, auto& first, auto& second) {
+                 job.repeat(2, [&] { std::swap(first, second); });
+               }),
+               BadInput);
+  EXPECT_THROW(with_two_merges([&](auto& job, auto& merge, auto& first, auto&) {
+                 job.when(always, [&] { first = merge(); });
+               }),
+               BadInput);
+  EXPECT_NO_THROW(with_two_merges([](auto& job, auto& merge, auto& first, auto&) {
+    first = merge();
+    Merged<int> inner;
+    job.repeat(2, [&] {
+      inner = merge();
+      inner = merge();
+    });
+    first = inner;
+  }));
+}
+
 static_assert(!std::is_copy_constructible_v<Writer> && !std::is_copy_constructible_v<Reader>,
               "serialize(auto archive) would write to a copy");
 static_assert(!std::is_reference_v<decltype(Result().get(Merged<Text>()))>,

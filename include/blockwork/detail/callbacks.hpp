@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <bit>
 #include <blockwork/detail/plan.hpp>
+#include <cmath>
+#include <compare>
 #include <functional>
 #include <type_traits>
 #include <utility>
@@ -70,11 +72,34 @@ template <class Callback, class State>
 using ValueOf = std::decay_t<decltype(call(std::declval<Callback&>(), std::declval<Block&>(),
                                            std::declval<State&>()))>;
 
+template <class Combine>
+concept IsMinOrMax = std::is_same_v<Combine, std::decay_t<decltype(std::ranges::min)>> ||
+    std::is_same_v<Combine, std::decay_t<decltype(std::ranges::max)>>;
+
+// The standard minimum and maximum keep a NaN that comes first and drop one that comes second, so
+// they are not associative. They become so if a NaN is dropped in both places. A pair with a NaN
+// has no such meaning, and is refused.
+template <class T>
+T extreme_of(T earlier, T later, const auto& min_or_max) {
+  if constexpr (std::is_floating_point_v<T>) {
+    if (std::isnan(earlier)) return later;
+  } else if constexpr (std::three_way_comparable<T>) {
+    if (std::compare_three_way()(earlier, later) == std::partial_ordering::unordered) {
+      throw BadInput(
+          "a minimum or maximum met values that have no order, such as pairs with a NaN: let a "
+          "block without a value give -INFINITY for a maximum, or INFINITY for a minimum");
+    }
+  }
+  return min_or_max(earlier, later);
+}
+
 // `earlier` then `later`, by a `combine` that either returns the result, or updates `earlier` and
 // returns nothing.
 template <class T, class Combine>
 void combine_into(T& earlier, T later, const Combine& combine) {
-  if constexpr (std::is_invocable_r_v<T, decltype(combine), T, T>) {
+  if constexpr (IsMinOrMax<Combine>) {
+    earlier = extreme_of(std::move(earlier), std::move(later), combine);
+  } else if constexpr (std::is_invocable_r_v<T, decltype(combine), T, T>) {
     T result = combine(std::move(earlier), std::move(later));  // which may return `earlier` itself
     earlier = std::move(result);
   } else if constexpr (TakesCopy<Combine, T, const T> || HasParameters<Combine, T, T>) {
@@ -163,8 +188,7 @@ inline constexpr bool is_standard_operator =
     std::is_arithmetic_v<T> &&
     (is_one_of<T, Combine, std::plus, std::multiplies, std::logical_or, std::logical_and,
                std::bit_or, std::bit_and, std::bit_xor> ||
-     std::is_same_v<Combine, std::decay_t<decltype(std::ranges::min)>> ||
-     std::is_same_v<Combine, std::decay_t<decltype(std::ranges::max)>>);
+     IsMinOrMax<Combine>);
 
 struct ToVector {
   auto operator()(auto elements) const { return std::vector(elements.begin(), elements.end()); }

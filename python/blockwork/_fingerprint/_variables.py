@@ -115,6 +115,12 @@ class Variables:
                         found.append(one)
         return found
 
+    def changed_merges(self) -> list[str]:
+        """The variables that named one merge when a callback was declared, and now name another."""
+        return [name for function in self.functions() for name, holder, value in variables_of(function)
+                if isinstance(first := self._first.get((name, id(holder)), (None, None))[1], Merged)
+                and isinstance(value, Merged) and value is not first]
+
     def check(self, *callbacks: Any) -> None:
         """Raises BadInput if a variable has changed since an earlier callback named it."""
         self.callbacks += callbacks
@@ -127,6 +133,11 @@ class Variables:
                     isinstance(value, Merged) and value._grid is not self._grid):
                 continue
             _, first = self._first.setdefault((name, id(holder)), (holder, value))
+            if isinstance(first, Merged) and isinstance(value, Merged) and value is not first:
+                raise BadInput(
+                    f"`{name}` names another merge than when an earlier step that uses it was declared, but callbacks "
+                    f"run later, and all would see the last: in place of `{name} = job.merge(...)`, write "
+                    f"`job.update({name}, job.merge(...))`, or use another name")
             if not _is_same(first, value):
                 raise BadInput(
                     f"`{name}` has changed since an earlier step that uses it was declared, but "

@@ -17,6 +17,8 @@ T = TypeVar("T")
 class Merged(Generic[T]):
     """Names the result of a merge. Later callbacks read it with `get`, and so does the `Result`."""
 
+    _kind: Any = None  # Merges of one kind are decoded alike.
+
     def __init__(self, grid: Grid, index: int) -> None:
         self._grid = grid
         self._index = index
@@ -51,9 +53,9 @@ class Merged(Generic[T]):
 class NativeMerged(Merged[T]):
     """The result of a merge that the library does in C++."""
 
-    def __init__(self, grid: Grid, merge: Any, convert: Callable[[Any], T]) -> None:
+    def __init__(self, grid: Grid, merge: Any, convert: Callable[[Any], T], kind: tuple) -> None:
         super().__init__(grid, merge.index)
-        self._merge, self._convert = merge, convert
+        self._merge, self._convert, self._kind = merge, convert, kind
 
     def _decode(self, holder: Any, writable: bool) -> T:
         return self._convert(self._merge.read(holder))

@@ -14,7 +14,7 @@ from .._launching import _node, _notebook, _options, _recipes
 from .._reading import _input
 from .._workers import _forking, _pickling, _state
 from .._writing._outputs import Table
-from . import _fields, _fold_swap, _ghosts, _merging, _sources
+from . import _carrying, _fields, _fold_swap, _ghosts, _merging, _sources
 from ._algorithm_steps import AlgorithmSteps
 from .._fingerprint._arguments import describes_its_steps
 from ._block import Answer, Merged, Outbox, PlanContext, RoutedOutbox, takes_block, with_block
@@ -39,7 +39,8 @@ from .._fingerprint._variables import Variables
 
 T = TypeVar("T")
 Callback = TypeVar("Callback", bound=Callable[..., Any])
-_KEEP_THE_STATE = {"add_to_fingerprint", "every", "merge", "order", "repeat", "repeat_while", "swap_ghosts", "when"}
+_KEEP_THE_STATE = {"add_to_fingerprint", "every", "merge", "order", "repeat", "repeat_while", "swap_ghosts", "update",
+                   "when"}
 
 
 @describes_its_steps
@@ -309,10 +310,30 @@ class Job(StatisticsSteps, OutputSteps, AlgorithmSteps, SlidingSteps):
         """Combines `value_of(state)` of every block, once each and in the declared order.
 
         `combine(earlier, later)` is associative and returns the result. Its arguments are its own,
-        so it may build the result in one of them. `schedule` overrides --schedule for this merge.
+        so it may build the result in one of them. `min` and `max` skip NaN, unless all values are NaN.
+        `schedule` overrides --schedule for this merge.
         """
         valuer = _merging.tagging(self._callback(value_of, 1))
         return Merged(self.grid, self._plan.merge(valuer, self._combiner(combine), _merging.hints(schedule)))
+
+    def update(self, carried: Merged[T], value: Merged[T]) -> None:
+        """From here on, `carried` has the value that `value` has here, as after an assignment in a serial program.
+
+        So a loop can carry a value from one iteration to the next. It takes no round.
+
+        Example:
+            >>> import blockwork as bw, operator
+            >>> job = bw.Job(blocks=4)
+            >>> _ = job.load(lambda block: 1)
+            >>> total = job.merge(lambda x: x, operator.add)
+            >>> with job.repeat(2):
+            ...     _ = job.each(lambda x, block: block.get(total))
+            ...     job.update(total, job.merge(lambda x: x, operator.add))
+            >>> job.run().get(total)
+            64
+        """
+        _carrying.check_update(self.grid, carried, value)
+        self._plan.update(carried._index, value._index)
 
     def merge_along(self, axes: int | Hashable | Sequence[int | Hashable],
                     value_of: Callable[..., T], combine: Callable[[T, T], T],
@@ -733,8 +754,10 @@ class Job(StatisticsSteps, OutputSteps, AlgorithmSteps, SlidingSteps):
     @contextlib.contextmanager
     def _enter(self, kind: tuple[str, int], begin: Callable[[], int], close: Callable[[int], None]) -> Iterator[None]:
         self._unused_scopes -= 1
+        handles = _carrying.Handles(self.grid, self._variables, kind[0], self._open_scopes)
         scope = begin()
         self._open_scopes.append(kind)
         yield  # after an exception the scope stays open, and so the half-made plan cannot run
+        handles.check_unchanged()
         close(scope)
         self._open_scopes.pop()

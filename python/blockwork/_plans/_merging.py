@@ -10,7 +10,7 @@ import numpy as np
 
 from .. import _engine
 from .._workers import _pickling
-from . import _fields
+from . import _extremes, _fields
 from .._errors import BadInput
 from ._grid import whole_numbers
 
@@ -53,7 +53,7 @@ class _Watched:
     _MAX_CALLS_WATCHED = 8
 
     def __init__(self, combine: Callable) -> None:
-        self._combine = combine
+        self._combine = _extremes.associative(combine)
         is_built_in = inspect.isbuiltin(combine) or isinstance(combine, np.ufunc)
         self._calls_left = 0 if is_built_in else self._MAX_CALLS_WATCHED
 

@@ -82,7 +82,8 @@ class StatisticsSteps:
         self._identity.append(repr(fractions.tolist()))  # They may have been lazy.
         found = _engine.quantile(self._plan, self._in_any_order(cells), fractions.astype(float).ravel().tolist(),
                                  interpolates)
-        return NativeMerged(self.grid, found, lambda values: values.reshape(fractions.shape)[()])
+        return NativeMerged(self.grid, found, lambda values: values.reshape(fractions.shape)[()],
+                            ("quantile", fractions.shape, interpolates))
 
     def histogram(self, cells: Any, bins: Any = 10, range: tuple[float, float] | None = None) -> Merged:
         """Counts the values in bins, as `bw.histogram` does.
@@ -112,7 +113,8 @@ class StatisticsSteps:
                 raise BadInput(f"cannot make {bins} bins in the range {range}: {error}") from None
         given = bins.astype(float).tolist() if bins.ndim else int(bins)
         self._identity.append(repr(given))  # They may have been lazy.
-        return NativeMerged(self.grid, _engine.histogram(self._plan, self._in_any_order(cells), given), tuple)
+        return NativeMerged(self.grid, _engine.histogram(self._plan, self._in_any_order(cells), given), tuple,
+                            ("histogram",))
 
     def top(self, cells: Any, k: int) -> Merged:
         """Finds the `k` largest values, as `bw.top` does.
@@ -137,7 +139,7 @@ class StatisticsSteps:
             raise BadInput(f"`k` must be a whole number, 0 or more, and not {k!r}")
         dtype = _type_if_known(cells)
         return NativeMerged(self.grid, _engine.top(self._plan, self._source(cells), int(k)),
-                            lambda raw: _top_cells(raw, dtype))
+                            lambda raw: _top_cells(raw, dtype), ("top", str(dtype)))
 
     def reduce(self, cells: Any, how: str, dim: Any = None, by: Any = None,
                receive: Callable[..., Any] | None = None, *, weights: Any = None, q: Any = None) -> Answer | None:

@@ -67,7 +67,7 @@ std::unique_ptr<RoundSpec> RoundSequence::round_after(const RoundSpec& spec, con
   spares_.pop_back();
   PlanState& next = made->start;
   next.cursor = spec.cursor;
-  next.values = spec.start.values;
+  next.values = spec.values();
   if (spec.kind == RoundSpec::Kind::broadcast) next.values.set(spec.merge->index, *value);
   if (spec.kind == RoundSpec::Kind::decision) {
     next.cursor.decision = from_bytes<bool>(*value);
@@ -86,10 +86,10 @@ Bytes RoundSequence::decide(const RoundSpec& spec) const {
   const detail::Step& step = plan_.steps[spec.cursor.step];
   const std::int64_t iteration = spec.cursor.iteration();
   if (const auto* when = std::get_if<detail::When>(&step)) {
-    return to_bytes(when->holds(PlanContext(spec.start.values, iteration, spec.place)));
+    return to_bytes(when->holds(PlanContext(spec.values(), iteration, spec.place)));
   }
   const detail::Loop& loop = loop_of(plan_, std::get<detail::EndLoop>(step));
-  return to_bytes(loop.again(PlanContext(spec.start.values, iteration + 1, spec.place)));
+  return to_bytes(loop.again(PlanContext(spec.values(), iteration + 1, spec.place)));
 }
 
 void RoundSequence::on_schedules() {
@@ -181,7 +181,7 @@ bool RoundSequence::walk(RoundSpec& spec, int& fresh_loops) const {
   const auto holds = [&](const detail::Condition& condition, detail::Decider decider) {
     // The root makes no decision before the first iteration of a loop, which always runs.
     if (decider == detail::Decider::root) return std::exchange(cursor.decision, {}).value_or(true);
-    return condition(PlanContext(spec.start.values, cursor.iteration()));
+    return condition(PlanContext(spec.values(), cursor.iteration()));
   };
   const auto iterate = [&](std::uint32_t head) {
     const auto& loop = std::get<detail::Loop>(plan_.steps[head]);
@@ -194,9 +194,13 @@ bool RoundSequence::walk(RoundSpec& spec, int& fresh_loops) const {
 
   const detail::Step& step = plan_.steps[cursor.step];
   if (const auto* work = std::get_if<detail::Work>(&step)) {
-    spec.local_steps.push_back(
-        {work, cursor.iteration(), cursor.window, cursor.place(), cursor.step});
+    spec.local_steps.push_back({work, cursor.iteration(), cursor.window, cursor.place(),
+                                cursor.step, static_cast<std::uint32_t>(spec.updated.size())});
     spec.may_await_input |= work->awaits_input != nullptr;
+    ++cursor.step;
+  } else if (const auto* update = std::get_if<detail::Update>(&step)) {
+    spec.updated.push_back(spec.values());
+    spec.updated.back().copy(update->target, update->source);
     ++cursor.step;
   } else if (const auto* when = std::get_if<detail::When>(&step)) {
     cursor.step = holds(when->holds, when->decider) ? cursor.step + 1 : when->end;

@@ -32,16 +32,18 @@ struct RoundSpec {
     std::optional<std::int64_t> window;
     std::uint64_t place;
     std::uint32_t step;
+    std::uint32_t updates;  // how many of this round's come before it
   };
 
   // The place in the plan, and the merged values, before the local steps.
   PlanState start;
   std::vector<LocalStep> local_steps;
-  Cursor cursor;                  // the place in the plan after the local steps
-  std::uint64_t place = 0;        // caches cursor.place()
-  bool begins_iteration = false;  // whether an iteration of some loop begins in this round
-  bool follows_window = false;    // whether a window ended with the previous round
-  bool may_await_input = false;   // in one of the local steps
+  std::vector<MergedValues> updated;  // after each Update among those steps
+  Cursor cursor;                      // the place in the plan after the local steps
+  std::uint64_t place = 0;            // caches cursor.place()
+  bool begins_iteration = false;      // whether an iteration of some loop begins in this round
+  bool follows_window = false;        // whether a window ended with the previous round
+  bool may_await_input = false;       // in one of the local steps
   Kind kind = Kind::end;
   const detail::Exchange* exchange = nullptr;
   const detail::Merge* merge = nullptr;
@@ -52,12 +54,18 @@ struct RoundSpec {
   // to those in between. It is 0 if only the root has it.
   std::uint32_t result_stride = 0;
 
+  const MergedValues& values_after(std::size_t updates) const {
+    return updates == 0 ? start.values : updated[updates - 1];
+  }
+  // The merged values after the local steps.
+  const MergedValues& values() const { return values_after(updated.size()); }
+
   // What a callback is told about its block: in a local step, or else in the round itself.
   Block block_in(const Decomposition& decomposition, BlockId block, Round round,
                  const LocalStep* step) const {
-    const PlanContext context = step != nullptr
-                                    ? PlanContext(start.values, step->iteration, step->place)
-                                    : PlanContext(start.values, cursor.iteration(), place);
+    const PlanContext context =
+        step != nullptr ? PlanContext(values_after(step->updates), step->iteration, step->place)
+                        : PlanContext(values(), cursor.iteration(), place);
     Block described(decomposition, block, round, context);
     if (step == nullptr) described.set_iterations(cursor.iterations);
     return described;

@@ -198,6 +198,13 @@ class Model final : private detail::PieceSink {
     return test_loop(end.begin);
   }
 
+  std::uint32_t take(const detail::Update& update) {
+    values_.copy(update.target, update.source);
+    if (job_.merges.contains(update.target))
+      merged_[update.target] = job_.merges.at(update.target)(now());
+    return step_ + 1;
+  }
+
   std::uint32_t take(const detail::When& when) {
     count_decision(when.decider);
     return when.holds(now()) ? step_ + 1 : when.end;
