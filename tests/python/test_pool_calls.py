@@ -340,3 +340,11 @@ def test_a_scripts_own_kinds_of_class_travel(jobs, pool, script):
     """)
     client = jobs.spawn([sys.executable, path, "--pool", pool.dir], pool.dir)
     assert client.wait() == 0 and client.stdout == "", client.stdout or client.stderr
+
+
+def test_a_loop_carries_a_merged_value(pool):
+    job, total = summing(lambda block: 1)
+    with job.repeat(2):
+        job.each(lambda state, block: block.get(total))
+        job.update(total, job.merge(lambda state: state, lambda a, b: a + b))
+    assert job.run().get(total) == 64

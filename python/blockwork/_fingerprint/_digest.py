@@ -439,7 +439,7 @@ class Digest:
     def _parts_of_array(self, array: Any) -> Iterable[Any]:
         if isinstance(array, np.ma.MaskedArray):
             cells = np.asarray(array.filled()) if array.dtype.names else array.compressed()  # which fails on records
-            return [np.ma.getmask(array), cells, array.shape, array.fill_value]
+            return [np.ma.getmask(array), cells, array.shape, None if array is np.ma.masked else array.fill_value]
         if isinstance(array, np.str_):  # which is no path
             self._words.add(str(array))
             return [str(array)]
