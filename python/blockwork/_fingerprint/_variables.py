@@ -135,8 +135,8 @@ class Variables:
             _, first = self._first.setdefault((name, id(holder)), (holder, value))
             if isinstance(first, Merged) and isinstance(value, Merged) and value is not first:
                 raise BadInput(
-                    f"`{name}` names another merge than when an earlier step that uses it was declared, but callbacks "
-                    f"run later, and all would see the last: in place of `{name} = job.merge(...)`, write "
+                    f"`{name}` has changed since an earlier step that uses it was declared, but callbacks "
+                    f"run later, and all would see its last merge: in place of `{name} = job.merge(...)`, write "
                     f"`job.update({name}, job.merge(...))`, or use another name")
             if not _is_same(first, value):
                 raise BadInput(
