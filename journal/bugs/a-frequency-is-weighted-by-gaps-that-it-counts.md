@@ -15,3 +15,5 @@ Group: library. Kind: wrong answer. Rank: 2. State: fixed.
 **Test.** `test_apply_means.py::test_a_frequency_is_not_weighted_by_gaps_that_it_counts`, and the one after it.
 
 **Cost.** Such a block calls the function once more for each field with gaps. If the function makes a mean of gaps, the block is computed in parts once more, and its share of the merge is twice as large. The refusal comes only when the blocks have been merged.
+
+**Later.** This check went with [`"mean"` itself](../means-and-units.md#means). The tests now show that a sum and a count give the right answer.

@@ -13,3 +13,5 @@ Group: library. Kind: wrong answer. Rank: 2. State: fixed.
 **Test.** `test_apply_means.py`
 
 **Cost.** With `"mean"`, each block reads two more layers of cells along each merged dimension, and calls the function three more times on them if their gaps differ. For blocks of one snapshot, that triples the reading. A sum and a count cost nothing more.
+
+**Later.** This check went with [`"mean"` itself](../means-and-units.md#means). The tests now show that a sum and a count give the right answer.

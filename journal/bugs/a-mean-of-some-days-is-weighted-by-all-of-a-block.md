@@ -15,3 +15,5 @@ The function does not say how many cells it has used, so `"mean"` remains the an
 **Test.** `test_apply_means.py`, in which 11 new cases failed before.
 
 **Cost.** With `"mean"`, a block is computed once more for each merged dimension, and not once in all. The function is also called on five thin layers for each. Sums cost nothing more.
+
+**Later.** This check went with [`"mean"` itself](../means-and-units.md#means). The tests now show that a sum and a count give the right answer.

@@ -224,6 +224,15 @@ def test_the_examples_of_the_specification():
     xr.testing.assert_equal(xr.open_zarr("anomaly.zarr").sst, sst - climatology)
 
 
+def check_mean(values, dims, *fields, **arguments):
+    def sum_and_count(*blocks):
+        cells = values(*blocks)
+        return xr.concat([cells.sum(dims), cells.count(dims)], "part")
+
+    totals = check(sum_and_count, *fields, combine="sum", **arguments)
+    xr.testing.assert_allclose(totals.isel(part=0) / totals.isel(part=1), values(*fields).mean(dims), rtol=1e-5)
+
+
 def with_clouds(data):
     return data.where(np.random.default_rng(1).random(data.shape) < 0.6)
 
@@ -233,18 +242,17 @@ def with_clouds(data):
 @pytest.mark.parametrize("dims", ["time", ["time", "lon"]])
 def test_means_count_the_cells_that_have_a_value(dims, arguments):
     sst = ocean().sst
-    check(lambda data: data.mean(dims), xr.Dataset({"seen": with_clouds(sst), "all": sst}), combine="nanmean",
-          **arguments)
+    check_mean(lambda data: data, dims, xr.Dataset({"seen": with_clouds(sst), "all": sst}), **arguments)
 
 
 def test_means_of_a_product_and_of_spectra():
     def power(a):
         waves = xr.apply_ufunc(np.fft.rfft, a.fillna(0), input_core_dims=[["lon"]], output_core_dims=[["k"]])
-        return (abs(waves) ** 2).mean("time")
+        return abs(waves) ** 2
 
     sst = ocean().sst
-    check(lambda a, b: (a * b).mean("time"), sst, with_clouds(sst), combine="nanmean", blocks=BLOCKS)
-    check(power, sst.where(sst.lat > 0), whole="lon", combine="mean", blocks={"time": 5, "lat": 2})
+    check_mean(operator.mul, "time", sst, with_clouds(sst), blocks=BLOCKS)
+    check_mean(power, "time", sst.where(sst.lat > 0), whole="lon", blocks={"time": 5, "lat": 2})
 
 
 def test_keywords_reach_the_function():
@@ -338,7 +346,7 @@ def test_time_series_from_maps_through_a_death(capfd):
     (lambda a: a.mean("time"), dict(combine="sum", blocks=BLOCKS), "parts along time"),
     (lambda a: a.mean("time"), dict(combine=lambda a, b: (a + b) / 2, blocks=BLOCKS), "parts along time"),
     (lambda a: a.resample(time="QS").mean().max("time"), dict(combine="max", blocks=BLOCKS), "parts along time"),
-    (lambda a: a.weighted(a.lat).mean(), dict(combine="mean", blocks=BLOCKS), "combine a sum and a count"),
+    (lambda a: a.weighted(a.lat).mean(), dict(combine="mean", blocks=BLOCKS), "a sum and a count"),
     (lambda a: a.sum("time"), dict(combine="sum", depth={"time": 1}), "halo cannot be cut off"),
     (lambda a: a.coarsen(lon=2).mean(), dict(whole="time"), "give whole='lon'"),
     (lambda a: a.values, {}, "must return a DataArray"),
@@ -363,7 +371,7 @@ def test_a_mistake_is_refused_before_the_job(monkeypatch, func, arguments, messa
     (lambda a: a.sortby("lat", ascending=False), {}, "further along lat"),
     (lambda a: xr.Dataset({"a": a, "mean": a.mean("time")}), {}, "mean lacks time"),
     (lambda a: a.assign_attrs(top=float(a.max())), {}, "the attribute top"),
-    (lambda a: a.where(a < 90).mean("time"), dict(combine="mean"), "combine a sum and a count"),
+    (lambda a: a.where(a < 90).mean("time"), dict(combine="mean"), "a sum and a count"),
     (lambda a: xr.Dataset({"a": a, "was_hot": (a > 90).any("time")}), {}, "was_hot"),
     (lambda a: a.groupby("time.year").sum(), dict(combine="sum", output="out.nc"), "year"),
 ])
@@ -399,7 +407,7 @@ def test_a_mask_without_time_is_not_counted_once_for_each_block():
         bw.apply(lambda block: block.sum(), data, combine="sum", blocks=BLOCKS, processes=2)
 
 
-@pytest.mark.parametrize("how", ["sum", "mean", "min", "max"])
+@pytest.mark.parametrize("how", ["sum", "min", "max"])
 @pytest.mark.parametrize("days, count", [([1, 7], 5), ([0], 43)])
 def test_a_nan_that_meets_a_value_is_skipped_only_on_the_analysts_word(how, days, count):
     def reduced(a, **keywords):

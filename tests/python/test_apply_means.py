@@ -1,6 +1,4 @@
-"""`combine="mean"` weights each block by the cells that its mean has used, or refuses."""
-
-import contextlib
+"""`apply` does not merge means, whose weights it cannot know. Both remedies that it names give xarray's answer."""
 
 import blockwork as bw
 import numpy as np
@@ -15,77 +13,9 @@ def with_early_ice():
     return sst.where((sst.lat < 55) | (sst.time >= 2))
 
 
-def mean_by_blocks(function, count):
-    return bw.apply(function, with_early_ice(), whole="lat", combine="nanmean", blocks={"time": count}, processes=2)
-
-
-@pytest.mark.parametrize("count", [40, 20, 7])
-@pytest.mark.parametrize("mean", [lambda s: s.mean("time"), lambda s: s.mean(["time", "lon"]), lambda s: s.mean()])
-def test_gaps_count_only_where_the_mean_has_them(mean, count):
-    xr.testing.assert_allclose(mean_by_blocks(mean, count), mean(with_early_ice()))
-
-
-@pytest.mark.parametrize("count", [40, 20])
-@pytest.mark.parametrize("mean", [lambda s: s.sel(lat=slice(20, 40)).mean(), lambda s: s.mean("lat").mean("time")])
-def test_another_mean_is_refused_although_the_gaps_change_only_between_blocks(mean, count):
-    with pytest.raises(bw.BadInput, match="combine a sum and a count"):
-        mean_by_blocks(mean, count)
-
-
-@pytest.mark.parametrize("count", [40, 20, 7])
-@pytest.mark.parametrize("change", [lambda s: s.sel(lat=slice(20, 40)), lambda s: s.sortby("lat", ascending=False),
-                                    lambda s: s.assign_coords(lat=-s.lat)], ids=["cut", "sorted", "relabelled"])
-def test_a_function_may_change_a_dimension_only_if_the_gaps_stay_put(change, count):
-    def mean(cells):
-        return change(cells).mean("time")
-
-    with pytest.raises(bw.BadInput, match="relabel lat before the call"):
-        mean_by_blocks(mean, count)
-    arguments = dict(whole="lat", combine="nanmean", blocks={"time": count}, processes=2)
-    sst = with_early_ice()
-    xr.testing.assert_allclose(bw.apply(lambda cells: cells.mean("time"), change(sst), **arguments), mean(sst))
-    with_land = sst.where((sst.lat < 55) & ((sst.lat != 20) | (sst.lon > 0)))
-    xr.testing.assert_allclose(bw.apply(mean, with_land, **arguments), mean(with_land))
-
-
 def seasons():
     return xr.DataArray(np.sin(np.arange(1200) / 7)[:, None, None] + np.arange(12.).reshape(3, 4),
                         {"time": range(1200), "depth": range(3), "x": range(4)})
-
-
-SELECTIONS = {
-    "from a day on": lambda s, day: s.where(s.time >= day),
-    "until a day": lambda s, day: s.sel(time=slice(None, day)),
-    "a flag that is steady": lambda s, day: (0 * s + (s.time < 960)).where(s.time >= day),
-    "one level": lambda s, day: s.isel(depth=0),
-}
-
-
-@pytest.mark.parametrize("day", [725, 760, 850, 950])
-@pytest.mark.parametrize("name", SELECTIONS)
-def test_a_function_that_leaves_out_some_days_of_a_block_is_refused_and_the_remedy_works(name, day):
-    sst, select = seasons(), SELECTIONS[name]
-    sst = sst.where((sst.depth > 0) | (sst.time >= day)) if name == "one level" else sst
-    arguments = dict(combine="nanmean", blocks={"time": 5}, processes=2)
-    with pytest.raises(bw.BadInput, match="combine a sum and a count"):
-        bw.apply(lambda s: select(s, day).mean("time"), sst, **arguments)
-    xr.testing.assert_allclose(bw.apply(lambda s: s.mean("time"), select(sst, day), **arguments),
-                               select(sst, day).mean("time"))
-
-
-def test_so_is_one_that_takes_more_cells_from_one_block_on():
-    sst = xr.DataArray(np.arange(1200.)[:, None] + np.arange(4), {"time": range(1200), "x": range(4)})
-    with pytest.raises(bw.BadInput, match="combine a sum and a count"):
-        bw.apply(lambda s: s.where((s.time >= 900) | (s.x == 0)).mean(), sst, combine="mean", blocks={"time": 4},
-                 processes=2)
-
-
-def test_but_it_may_leave_out_whole_blocks():
-    def mean(cells):
-        return cells.where(cells.time >= 900).mean("time")
-
-    sst = xr.DataArray(np.arange(1200.), {"time": range(1200)})
-    xr.testing.assert_allclose(bw.apply(mean, sst, combine="nanmean", blocks={"time": 4}, processes=2), mean(sst))
 
 
 def with_winter_ice():
@@ -94,31 +24,71 @@ def with_winter_ice():
     return sst.where(sst > -1.8)
 
 
-@pytest.mark.parametrize("count", [4, 13])
-@pytest.mark.parametrize("is_dataset", [False, True])
-def test_a_frequency_is_not_weighted_by_gaps_that_it_counts(is_dataset, count):
-    sst = with_winter_ice().to_dataset() if is_dataset else with_winter_ice()
-    arguments = dict(combine="nanmean", blocks={"time": count}, processes=2)
-    with pytest.raises(bw.BadInput, match="compare or fill before the call"):
-        bw.apply(lambda s: (s > 8).mean("time"), sst, **arguments)
-    xr.testing.assert_allclose(bw.apply(lambda s: s.mean("time"), sst > 8, **arguments), (sst > 8).mean("time"))
+def check_mean(field, values, dims, count, **arguments):
+    """Of `values(field)`, and returns it."""
+    def sum_and_count(block):
+        x = values(block)
+        return xr.Dataset({"sum": x.sum(dims), "count": x.count(dims)})
+
+    arguments |= dict(blocks={"time": count}, processes=2)
+    for how in "mean", "nanmean":
+        with pytest.raises(bw.BadInput, match='"sum": x.sum.*"count": x.count.*combine="sum".*bw.reduce'):
+            bw.apply(lambda block: values(block).mean(dims), field, combine=how, **arguments)
+    right = values(field).mean(dims)
+    totals = bw.apply(sum_and_count, field, combine="sum", **arguments)
+    xr.testing.assert_allclose(mean := totals["sum"] / totals["count"], right)
+    xr.testing.assert_allclose(bw.reduce(values(field), "mean", dims, processes=1), right)
+    return mean
+
+
+WITH_ICE = {
+    "in time": (lambda s: s, "time"),
+    "in time and along a row": (lambda s: s, ["time", "lon"]),
+    "of all": (lambda s: s, ...),
+    "of a box": (lambda s: s.sel(lat=slice(20, 40)), ...),
+    "of means": (lambda s: s.mean("lat"), "time"),
+    "cut": (lambda s: s.sel(lat=slice(20, 40)), "time"),
+    "sorted": (lambda s: s.sortby("lat", ascending=False), "time"),
+    "relabelled": (lambda s: s.assign_coords(lat=-s.lat), "time"),
+}
+
+
+@pytest.mark.parametrize("count", [40, 7])
+@pytest.mark.parametrize("name", WITH_ICE)
+def test_gaps_count_only_where_the_mean_has_them(name, count):
+    check_mean(with_early_ice(), *WITH_ICE[name], count, whole="lat")
+
+
+SELECTIONS = {
+    "from a day on": lambda s, day: s.where(s.time >= day),
+    "until a day": lambda s, day: s.sel(time=slice(None, day)),
+    "a flag that is steady": lambda s, day: (0 * s + (s.time < 960)).where(s.time >= day),
+    "a week of a steady flag": lambda s, day: (0 * s + (s.time < 960)).where((s.time < day) | (s.time > day + 6)),
+    "one level": lambda s, day: s.isel(depth=0),
+    "more cells from a day on": lambda s, day: s.where((s.time >= day) | (s.x == 0)),
+}
+
+
+@pytest.mark.parametrize("day", [720, 850])  # The first begins a block.
+@pytest.mark.parametrize("name", SELECTIONS)
+def test_a_function_may_leave_out_some_days(name, day):
+    sst = seasons()
+    sst = sst.where((sst.depth > 0) | (sst.time >= day)) if name == "one level" else sst
+    check_mean(sst, lambda s: SELECTIONS[name](s, day), ... if name.startswith("more") else "time", 5)
 
 
 @pytest.mark.parametrize("count", [4, 49])
-@pytest.mark.parametrize("mean", [lambda s: (s > 28).mean("time"), lambda s: s.mean().fillna(0),
-                                  lambda s: (s > 8).where(s.notnull()).mean("time")])
-def test_that_refuses_no_mean_which_skips_the_gaps_or_is_the_same_either_way(mean, count):
-    sst = with_winter_ice()
-    sst[:, 0] = np.arange(49) / 4
-    xr.testing.assert_allclose(bw.apply(mean, sst, whole="x", combine="nanmean", blocks={"time": count}, processes=2),
-                               mean(sst))
+@pytest.mark.parametrize("values", [lambda s: s > 8, lambda s: s > 28, lambda s: (s > 8).where(s.notnull())])
+def test_a_frequency_is_not_weighted_by_gaps_that_it_counts(values, count):
+    check_mean(with_winter_ice(), values, "time", count)
 
 
-@pytest.mark.known_issue("a-frequency-with-masked-land-is-weighted-by-gaps")
 def test_nor_is_a_frequency_whose_land_the_function_masks_again():
     def frequency(s):
         return (s > 8).mean("time").where(s.notnull().any("time"))
 
-    with contextlib.suppress(bw.BadInput):
-        result = bw.apply(frequency, with_winter_ice(), combine="mean", blocks={"time": 4}, processes=2)
-        xr.testing.assert_allclose(result, frequency(with_winter_ice()))
+    (sst := with_winter_ice())[:, 0] = np.nan
+    with pytest.raises(bw.BadInput, match="bw.reduce"):
+        bw.apply(frequency, sst, combine="mean", blocks={"time": 4}, processes=2)
+    mean = check_mean(sst, lambda s: s > 8, "time", 4)
+    xr.testing.assert_allclose(mean.where(bw.reduce(sst, "count", "time", processes=1) > 0), frequency(sst))

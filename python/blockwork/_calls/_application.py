@@ -41,7 +41,7 @@ class Application:
         if not self._is_gathered:
             trial.derive_labels()
         self._layout = ResultLayout(trial.returned, trial.cutout, trial.box, operands, division.free, combine,
-                                    self._is_gathered and combine not in ("mean", "nanmean"))
+                                    self._is_gathered)
         self._chunks = _even_blocks.exact_chunks(division.chunks, self._layout.sizes, operands.fields.sizes)
         self._combination = Combination(self._layout, operands, combine)
         self._checks = BlockChecks(function, self._layout, self._combination, self._lengths, tolerance)

@@ -36,10 +36,10 @@ def apply(func: Callable[..., Any], *fields: Any, whole: Any = (), depth: int | 
         depth: how many cells the function looks along some dimensions, such as {"time": 0, "lat": 2}; or one number for
             all that are not whole. That halo is cut off the result. It ends at the edge of the grid, as the field does.
         periodic: the dimensions along which halos wrap around. An evenly spaced coordinate goes on past its ends.
-        combine: merges the results of blocks, in order, along the dimensions that they lack. It is "sum", "min", "max"
-            or "mean"; or an associative function of two such results. A NaN that meets another block's value is
-            refused. "nansum", "nanmin", "nanmax" and "nanmean" skip it, as the empty bins of a sum need. In a mean,
-            a block counts as much as it has cells in which all fields have a value.
+        combine: merges the results of blocks, in order, along the dimensions that they lack. It is "sum", "min" or
+            "max"; or an associative function of two such results. A NaN that meets another block's value is refused.
+            "nansum", "nanmin" and "nanmax" skip it, as the empty bins of a sum need. For a mean, merge a sum and a
+            count.
         output: a .zarr or .nc path. Without one, the result must fit in the script's memory.
         chunks: exact lengths of the output's chunks along some dimensions, with -1 for all of one.
         blocks: how many along some dimensions, at most; the others stay whole.
@@ -66,8 +66,12 @@ def apply(func: Callable[..., Any], *fields: Any, whole: Any = (), depth: int | 
         raise BadInput(f"`kwargs` must be a dict of keywords for the function, and not {kwargs!r}")
     check_takes("apply", func, len(fields), "a block", kwargs or {})
     check_tolerance(tolerance)
+    if isinstance(combine, str) and combine in ("mean", "nanmean"):
+        raise BadInput("the means of blocks cannot be merged, since their weights are unknown. Let the function return "
+                       'a sum and a count, as xr.Dataset({"sum": x.sum(dim), "count": x.count(dim)}), give '
+                       'combine="sum", and divide. Or if x is a formula of the fields, call bw.reduce(x, "mean", dim)')
     if not (combine is None or callable(combine) or (isinstance(combine, str) and combine in COMBINATIONS)):
-        raise BadInput('`combine` must be "sum", "min", "max", "mean", one of those after "nan", or a function of two '
+        raise BadInput('`combine` must be "sum", "min", "max", one of those after "nan", or a function of two '
                        f"results, not {combine!r}")
     operands = Operands(fields, [dim for named in (blocks, depth) if isinstance(named, Mapping) for dim in named])
     if output is not None:

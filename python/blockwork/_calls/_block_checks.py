@@ -10,7 +10,6 @@ from .._errors import BadInput
 from .._writing._dataset_output import Box, Lengths
 from . import _depth_check
 from ._combining import MAX_ROUNDING, Combination
-from ._counted_gaps import CountedGaps
 from ._dataset_call import is_real, slices_in
 from ._labelwise import without_absent
 from ._operands import LONE, Cutout
@@ -62,7 +61,7 @@ class BlockChecks:
 
     def _evaluate(self, cutout: Cutout, box: Box) -> Returned:
         returned = self._layout.checked(self._function(cutout, box), cutout, box)
-        return self._combination.weighted(returned, cutout, box)
+        return self._combination.checked(returned, cutout)
 
     def check_trial(self, trial: Trial) -> None:
         """A block may be too thin to be split, or shorter than the window of a running mean."""
@@ -88,13 +87,7 @@ class BlockChecks:
                     raise BadInput(f"the function of apply looks further along {dim} than its depth of "
                                    f"{self._depths[axis]}, so the result depends on the blocks: raise `depth`, give a "
                                    f"`tolerance` if the difference is small, or give whole={dim!r}")
-            if self._combination.how == "mean":
-                for dim in self._combined:
-                    self._check_weights(box, dim, result)
-                    self._check_mean_with_next(box, dim)
-                if self._combined:
-                    self._note_counted_gaps(box, result)
-            elif long := [dim for dim in self._combined if len(box[dim]) > 1]:
+            if long := [dim for dim in self._combined if len(box[dim]) > 1]:
                 place = sum(box[dim].start // self._lengths[dim] for dim in self._combined)
                 if place % _BLOCKS_PER_MERGE_CHECK == 0:
                     self._check_combine(self._held, box, long[place // _BLOCKS_PER_MERGE_CHECK % len(long)])
@@ -108,40 +101,6 @@ class BlockChecks:
             return self._nothing_for_land(error)
         finally:
             self._held = Cutout({}, {})
-
-    def _check_weights(self, box: Box, dim: Hashable, mean: Returned) -> None:
-        """Any weights would merge two parts of which one is NaN, so such a part must have no cell that counts."""
-        if len(along := box[dim]) < 2:
-            return
-        parts = {}
-        for one in dict.fromkeys([*_unequal_parts(along), along[:1], along[-1:]]):
-            with contextlib.suppress(Exception), warnings.catch_warnings(action="ignore"):  # on a shape of no block
-                parts[one] = self._evaluate(self._held, {**box, dim: one})
-        if any(self._combination.leaves_out(part, self._held, {**box, dim: one}, mean) for one, part in parts.items()):
-            raise BadInput(f"the function's mean leaves out some cells along {dim}, so it is unknown what each block "
-                           "counts for: select or mask them before the call, or combine a sum and a count")
-        self._check_parts(self._held, box, dim, {along: mean} | parts)
-
-    def _check_mean_with_next(self, box: Box, dim: Hashable) -> None:
-        """The cells that count may change just where the block ends, as they must if it is one snapshot."""
-        if (end := box[dim].stop) == self._operands.sizes[dim]:
-            return
-        pair = {**box, dim: range(end - 1, end + 1)}
-        cutout = self._cutout_with(self._operands.with_halo(pair))
-        self._check_parts(cutout, pair, dim, {}, counts_nan=False)  # the merge of the blocks judges a NaN
-
-    def _note_counted_gaps(self, box: Box, mean: Returned) -> None:
-        """The parts of the block may refute that its gaps count, and so may the two layers at its end."""
-        gaps = CountedGaps(self._function, self._combination, mean, self._held, box)
-        for dim in self._combined if gaps.keys else ():
-            across = range(self._operands.sizes[dim])[box[dim].stop - 1:][:2]
-            for whole in ({**box, dim: along} for along in (box[dim], across) if len(along) > 1):
-                cutout = self._cutout_with(self._operands.with_halo(whole))
-                parts = [{**box, dim: along} for along in _unequal_parts(whole[dim])]
-                with contextlib.suppress(Exception), warnings.catch_warnings(action="ignore"):  # on a shape of no block
-                    gaps.compare(cutout, mean if whole == box else self._evaluate(cutout, whole),
-                                 [(part, self._evaluate(cutout, part)) for part in parts])
-        mean.with_gaps = gaps.means()
 
     def _may_count_twice(self, result: Returned, dim: Hashable) -> bool:
         """The sum of a Dataset has a variable that never had `dim`, which would count once for each block."""
@@ -226,21 +185,19 @@ class BlockChecks:
                    for length in [_MERGED_LENGTH if one in self._combined else _KEPT_LENGTH]}
         self._check_parts(cutout, box, dim, {box[dim]: result} if result else {})
 
-    def _check_parts(self, cutout: Cutout, box: Box, dim: Hashable, known: Mapping[range, Returned],
-                     counts_nan: bool = True) -> None:
+    def _check_parts(self, cutout: Cutout, box: Box, dim: Hashable, known: Mapping[range, Returned]) -> None:
         """`known` has the results that are at hand, by their ranges along `dim`."""
-        if len(box[dim]) < 2 or not self._parts_differ(cutout, box, dim, known, counts_nan):
+        if len(box[dim]) < 2 or not self._parts_differ(cutout, box, dim, known):
             return
         wide = self._operands.with_halo(box)  # a sum of many values in float32 depends on their order
         doubles = {key: array.astype(float) if array.dtype.kind == "f" and key in self._spanning else array
                    for key, array in self._operands.copies(cutout, wide).items()}
-        if self._parts_differ(Cutout(wide, doubles), box, dim, {}, counts_nan):
+        if self._parts_differ(Cutout(wide, doubles), box, dim, {}):
             raise BadInput(f"`combine` does not make the result of a block from those of its parts along {dim}, so the "
-                           f"answer depends on the blocks: give whole={dim!r}. For a mean with weights or groups, "
+                           f"answer depends on the blocks: give whole={dim!r}. For a mean, "
                            "combine a sum and a count; for a sum that does not skip NaN, give combine=operator.add")
 
-    def _parts_differ(self, cutout: Cutout, box: Box, dim: Hashable, known: Mapping[range, Returned],
-                      counts_nan: bool) -> bool:
+    def _parts_differ(self, cutout: Cutout, box: Box, dim: Hashable, known: Mapping[range, Returned]) -> bool:
         combination = self._combination
         try:
             with warnings.catch_warnings(action="ignore"):
@@ -256,8 +213,6 @@ class BlockChecks:
             merged = combination.merge(dim, *(one.copy() for one in own))
             assert merged is not None
             ours, theirs = combination.aligned([self._layout.part(lacking, whole), without_absent(merged)])
-            for name in () if counts_nan else names:
-                theirs.variables[name] = theirs.variables[name].where(ours.variables[name].notnull())
             if _differ(ours, theirs, names, own):
                 return not _differ(whole, self._evaluate(cutout, box), names)  # not if it is random
         return False

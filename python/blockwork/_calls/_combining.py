@@ -2,21 +2,16 @@
 
 import dataclasses
 import functools
-import math
-import operator
 from collections.abc import Callable, Hashable, Sequence
 from typing import Any
 
 import numpy as np
 
 from .._errors import BadInput
-from .._writing._dataset_output import Box
-from ._dataset_call import slices_in
-from ._depth_check import largest
 from ._labelwise import Merge, merged_by_label, with_other_labels, without_absent
-from ._operands import LONE, Cutout, Key, Operands
+from ._operands import Cutout, Operands
 from ._result_layout import ResultLayout
-from ._returned_block import NOTHING_IN_BINS, MeanWithGaps, Returned, called
+from ._returned_block import NOTHING_IN_BINS, Returned, called
 
 MAX_ROUNDING = 1e-5  # of the largest value. A mean of means in kelvin may be wrong by no more than 1e-4.
 _BOTH_INFINITIES = ("a sum has both infinities among its terms, and `combine` would take their NaN for a gap: "
@@ -35,34 +30,9 @@ def _sum(a: np.ndarray, b: np.ndarray) -> np.ndarray:
     return total
 
 
-def differences(a: np.ndarray, b: np.ndarray) -> np.ndarray:
-    """Where two means differ by more than rounding."""
-    return ~np.isclose(a, b, rtol=0, equal_nan=True, atol=MAX_ROUNDING * largest(a, b))
-
-
-def merged_means(*parts: tuple[np.ndarray, np.ndarray]) -> tuple[np.ndarray, np.ndarray]:
-    """Of two means with their weights. In doubles, until `Combination.finished`."""
-    weights = parts[0][1] + parts[1][1]
-    total = _sum(*(np.asarray(mean * own) for mean, own in parts))
-    return np.asarray(total / np.maximum(weights, 1)), weights
-
-
-def _mean(earlier: Returned, later: Returned) -> Returned:
-    variables, weights, with_gaps = dict(earlier.variables), {}, {}
-    for name in earlier.weights:
-        parts = [(one.variables[name].values, one.weights[name]) for one in (earlier, later)]
-        mean, weights[name] = merged_means(*parts)
-        variables[name] = variables[name].copy(data=mean)
-        if name in earlier.with_gaps or name in later.with_gaps:
-            a, b = (one.with_gaps.get(name) or MeanWithGaps(*part) for one, part in zip((earlier, later), parts))
-            with_gaps[name] = MeanWithGaps(*merged_means(a[:2], b[:2]), a.is_refuted or b.is_refuted)
-    return dataclasses.replace(earlier, variables=variables, weights=weights, with_gaps=with_gaps)
-
-
 _OPERATIONS: dict[str, Callable] = {"sum": _sum, "min": np.fmin, "max": np.fmax}
-COMBINATIONS = [prefix + how for prefix in ("", "nan") for how in (*_OPERATIONS, "mean")]
-_KEEPING_NAN = {"sum": "combine=operator.add", "min": "combine=np.minimum", "max": "combine=np.maximum",
-                "mean": "combine=operator.add for a sum and a count"}
+COMBINATIONS = [prefix + how for prefix in ("", "nan") for how in _OPERATIONS]
+_KEEPING_NAN = {"sum": "combine=operator.add", "min": "combine=np.minimum", "max": "combine=np.maximum"}
 
 
 class Combination:
@@ -79,82 +49,22 @@ class Combination:
                         f'in an empty bin, or that a gap has spoilt them. To skip it, give combine="nan{self.how}". To '
                         f"keep it, as xr.dot and skipna=False do, give {_KEEPING_NAN[self.how]}")
 
-    def weighted(self, returned: Returned, cutout: Cutout, box: Box) -> Returned:
-        """Notes what a block's result counts for in a mean. Raises BadInput if a NaN in it may not mean absent."""
+    def checked(self, returned: Returned, cutout: Cutout) -> Returned:
+        """Raises BadInput if a NaN in a block's result may not mean absent."""
         names = [name for names in self._layout.merged.values() for name in names if self.is_combined(name)]
-        for name in names if self.how in ("sum", "mean") else ():
+        for name in names if self.how == "sum" else ():
             variable = returned.variables[name]
             if variable.dtype.kind == "f" and np.isnan(variable.values).any() and any(
                     np.isinf(one).any() and np.isposinf(one).any() and np.isneginf(one).any()
                     for one in cutout.arrays.values() if one.dtype.kind == "f"):
                 raise BadInput(_BOTH_INFINITIES)
-            if self.how == "mean":
-                returned.weights[name] = self.weights_of(name, returned, cutout, box)
         return returned
 
-    def weights_of(self, name: Hashable, returned: Returned, cutout: Cutout, box: Box) -> np.ndarray:
-        counts, cells = self._counts_of(name, returned, cutout, box)
-        # A function that makes something of no values has taken the absent cells for values.
-        return np.where(np.isnan(returned.variables[name].values), 0.0, np.where(counts > 0, counts, cells))
-
-    def keys_of(self, name: Hashable, box: Box) -> list[Key]:
-        """That of the variable with this name, or else those of all the fields."""
-        sources = self._operands.sources
-        return [key for key in sources if key[1] == name != LONE] or [
-            key for key, one in sources.items() if set(one.dims) <= set(box)]
-
-    def leaves_out(self, part: Returned, cutout: Cutout, box: Box, whole: Returned) -> bool:
-        """Whether `part`, the mean of `box`, makes nothing of some cells that count in the weight of `whole`."""
-        empty = {name: (part.weights[name] == 0) & (weights > 0) for name, weights in whole.weights.items()}
-        return any(one.any() and (one & (self._counts_of(name, part, cutout, box)[0] > 0)).any()
-                   for name, one in empty.items())
-
-    def _has_own_labels(self, returned: Returned, dim: Hashable) -> bool:
-        given, own = self._operands.variable_named(dim)[1], returned.variables.get(dim)
-        return given is not None and own is not None and not given.equals(own)
-
-    def _count_without_places(self, has_value: Any, mean: Any, changed: Hashable) -> int:
-        """Nothing says which cells a result stems from if the function has cut, sorted or relabelled a dimension. That
-        does not matter as long as each cell has a value either always or never."""
-        merged = [dim for dim in self._layout.free if dim in has_value.dims and dim not in mean.dims]
-        if (has_value.any(merged) != has_value.all(merged)).any():
-            raise BadInput(f"the function changes {changed}, so it is unknown which of the field's gaps count in its "
-                           f"mean: select, sort or relabel {changed} before the call, or combine a sum and a count")
-        return math.prod(has_value.sizes[dim] for dim in merged)
-
-    def _counts_of(self, name: Hashable, returned: Returned, cutout: Cutout, box: Box) -> tuple[Any, int]:
-        """How many cells have a value, and of how many: in the variable of that name, or else in all the fields."""
-        import xarray
-
-        if (mean := returned.variables[name]).dtype.kind not in "fc":
-            raise BadInput(f'combine="mean" merges means, but {called(name)} holds {mean.dtype}')
-        sources, free = self._operands.sources, self._layout.free
-        keys = self.keys_of(name, box)
-        has_value = functools.reduce(operator.and_, (xarray.Variable(dims, cutout.arrays[key][slices_in(
-            cutout.box, box, dims)]).notnull() for key in keys for dims in [sources[key].dims]))
-        repeats = math.prod(len(box[dim]) for dim in free if dim not in (*has_value.dims, *mean.dims))
-        dropped = [dim for dim in has_value.dims if dim not in mean.dims]
-        counts: Any
-        if changed := [dim for dim, length in has_value.sizes.items() if dim not in (*dropped, *free) and (
-                mean.sizes[dim] != length or self._has_own_labels(returned, dim))]:
-            counts = self._count_without_places(has_value, mean, changed[0])
-        else:
-            counts = has_value.sum(dropped).set_dims(dict(mean.sizes)).values
-        return repeats * counts, repeats * math.prod(has_value.sizes[dim] for dim in dropped)
-
     def finished(self, part: Returned) -> Returned:
-        """With the types that the function gives."""
         if not part.variables:
             raise BadInput(f"{NOTHING_IN_BINS} in some blocks, nor in any that they are merged with: name in `whole` "
                            "the dimensions that the result keeps")
-        for name, other in part.with_gaps.items():
-            if not other.is_refuted and differences(other.mean, part.variables[name].values).any():
-                raise BadInput(f"the function may count the field's gaps in {called(name)}, as a comparison or fillna "
-                               "does, so it is unknown what each block counts for: compare or fill before the call, or "
-                               "combine a sum and a count")
-        part = without_absent(part)
-        return dataclasses.replace(part, variables=part.variables | {
-            name: part.variables[name].astype(self._layout.trial.variables[name].dtype) for name in part.weights})
+        return without_absent(part)
 
     def is_combined(self, name: Hashable) -> bool:
         return self.how is not None and name not in self._layout.trial.coords
@@ -194,9 +104,8 @@ class Combination:
             is_absent = np.asarray(earlier.absent.get(name, False)) | np.asarray(later.absent.get(name, False))
             if doubts_nan and ((ours.isnull().values != theirs.isnull().values) & ~is_absent).any():
                 raise self.ambiguous_nan(name)
-            if self.how != "mean":
-                variables[name] = ours.copy(data=np.asarray(_OPERATIONS[self.how](ours.values, theirs.values)))
-        return _mean(earlier, later) if self.how == "mean" else dataclasses.replace(earlier, variables=variables)
+            variables[name] = ours.copy(data=np.asarray(_OPERATIONS[self.how](ours.values, theirs.values)))
+        return dataclasses.replace(earlier, variables=variables)
 
     def _merged_by_function(self, earlier: Returned, later: Returned) -> Returned:
         combine: Callable = self.how

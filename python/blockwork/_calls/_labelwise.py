@@ -41,7 +41,7 @@ def _at(part: Returned, indexes: Indexes) -> Returned:
     for dim, at in places.items():
         absent = {name: one | xarray.Variable([dim], at < 0) if dim in one.dims else one
                   for name, one in absent.items()}
-    return dataclasses.replace(part, variables=taken(part.variables), absent=absent, with_gaps={})
+    return dataclasses.replace(part, variables=taken(part.variables), absent=absent)
 
 
 def _as_the_function_labels(merge: Merge, earlier: Returned, later: Returned,
@@ -79,7 +79,7 @@ def _with_all_labels(earlier: Returned, later: Returned, merged: Returned, dims:
         variables[name] = variable.copy(data=cells)
         if (in_neither := first.absent[name] & second.absent[name]).any():
             absent[name] = in_neither
-    return dataclasses.replace(earlier, variables=variables, absent=absent, with_gaps={})
+    return dataclasses.replace(earlier, variables=variables, absent=absent)
 
 
 def with_other_labels(earlier: Returned, later: Returned, dims: Collection[Hashable]) -> list[Hashable]:

@@ -126,8 +126,7 @@ class ResultLayout:
         labels = [name for name in self.constant + self.passed if name in self.trial.coords
                   and variables[name].ndim <= 1 and set(variables[name].dims) <= dims]
         return Returned({name: variables[name] for name in names + labels}, self.trial.coords, self.trial.attrs,
-                        self.trial.name, {name: returned.weights[name] for name in names if name in returned.weights},
-                        with_gaps={name: one for name, one in returned.with_gaps.items() if name in names})
+                        self.trial.name)
 
     def given(self, name: Hashable) -> Any:
         """The whole of a variable that is constant or passed."""

@@ -2,9 +2,7 @@
 
 import dataclasses
 from collections.abc import Hashable, Sequence
-from typing import Any, NamedTuple
-
-import numpy as np
+from typing import Any
 
 from .._errors import BadInput
 from .._writing._dataset_output import Box
@@ -20,14 +18,6 @@ def has_empty_bins(error: BaseException) -> bool:
     return isinstance(error, ValueError) and str(error).startswith(NOTHING_IN_BINS)
 
 
-class MeanWithGaps(NamedTuple):
-    """Of blocks in whose weights the gaps count: see `_counted_gaps`."""
-
-    mean: np.ndarray
-    weights: np.ndarray
-    is_refuted: bool = False
-
-
 @dataclasses.dataclass
 class Returned:
     """What the function has returned for one box."""
@@ -36,9 +26,7 @@ class Returned:
     coords: set[Hashable]
     attrs: dict[str, Any]
     name: Hashable = None  # of a DataArray
-    weights: dict[Hashable, np.ndarray] = dataclasses.field(default_factory=dict)  # of each value in a mean
     absent: Variables = dataclasses.field(default_factory=dict)  # masks of the pairs of labels that no block has given
-    with_gaps: dict[Hashable, MeanWithGaps] = dataclasses.field(default_factory=dict)
 
     @staticmethod
     def of(returned: Any, who: str = "the function of apply") -> "Returned":
