@@ -8,7 +8,7 @@ Group: library. Kind: wrong answer. Rank: 4. State: fixed.
 
 **Cause.** The files' units were compared only for the velocities.
 
-**Fix.** They are also compared for each measured variable that only selects cells of its files. One that the script has computed [is taken as it is](a-masked-variable-is-measured-in-mixed-units.md).
+**Fix.** They are also compared for each measured variable that only selects cells of its files. One that the script has computed [was still taken as it is](a-masked-variable-is-measured-in-mixed-units.md).
 
 **Review.** An independent check found that a slice within one of the files was refused too. Now only the files count from which it takes cells.
 

@@ -49,6 +49,8 @@ def census(files: "str | os.PathLike | Iterable[str | os.PathLike] | xarray.Data
             `links="links.csv"`, `gap=2` or `machines=3`. Run options on a script's command line take precedence.
             With a list for `sigma` or `threshold`, each path needs `{sigma}` or `{threshold}` in it.
             `select={"time": slice("2019-02", "2019-06"), "y": (-50, -30)}` reads only those ranges.
+            With a Dataset whose files differ in a unit, `measure={"sst": "degC"}` states the one to which
+            you have converted them.
             `append=True` extends `output`, the labels and the links by the files' new snapshots.
             `open_labels` lines the labels up with the input.
 
@@ -91,12 +93,16 @@ def census(files: "str | os.PathLike | Iterable[str | os.PathLike] | xarray.Data
 
 
 def _input_of(files: Any, own: dict[str, Any]) -> _census_input.CensusInput:
+    stated = _census_keywords.take_stated_units(own)
     if hasattr(files, "data_vars"):
         if own.get("apply_valid_range"):
             raise BadInput("a Dataset keeps xarray's values, so `apply_valid_range` needs the paths of its files: give "
                            "those, or mask the values with .where()")
         own["ignore_valid_range"] = True  # a Dataset keeps xarray's values, also where its files are read
-        return _census_input.input_for(files, own, present_call().rereadable)
+        return _census_input.input_for(files, own, present_call().rereadable, stated)
+    if stated:
+        raise BadInput("files are measured in the units that they state, so `measure` takes only names with paths: "
+                       f"give measure={own['measure']!r}, or a Dataset that you have converted")
     if hasattr(files, "dims"):
         raise BadInput("the census takes a Dataset with u and v or a height, not one DataArray")
     files = files if isinstance(files, (str, os.PathLike)) else list(files)

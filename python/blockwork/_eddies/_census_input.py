@@ -17,13 +17,12 @@ import numpy as np
 from .. import _engine
 from .._fingerprint import _identity
 from .._reading import _datasets, _model_grids, _versions
-from . import _census_description, _census_in_place
+from . import _census_description, _census_in_place, _stored_units
 from .._errors import BadInput
 from .._reading._packing import LEAST_FILL, PACKING, holds_fill
 from .._reading._places import places_of
 from .._reading._retries import repeated
 from .._reading._script_input import ScriptInput
-from .._reading._stored_labels import _paths_in
 from .._reading._xarray import name_of
 
 # Those of the cells, whatever a field names, as in `find_known_grid` in libs/grids/stagger.cpp.
@@ -38,15 +37,20 @@ class CensusInput(NamedTuple):
     description: _census_description.Description | None = None  # in place of those
 
 
-def input_for(dataset: Any, options: dict[str, Any], rereadable: Iterable[Any]) -> CensusInput:
-    """`options` are the census's, and gain what only the Dataset tells. Raises BadInput if it no longer says where its
-    velocities lie."""
+def input_for(dataset: Any, options: dict[str, Any], rereadable: Iterable[Any],
+              stated: Mapping[str, str]) -> CensusInput:
+    """`options` are the census's, and gain what only the Dataset tells. `stated` has the units that the analyst has
+    given to measured variables. Raises BadInput if the Dataset no longer says where its velocities lie."""
     options |= _names_by_standard_names(dataset, options)
     named = {options[name] for name in ("u", "v", "ssh", "x", "y", "mask") if options.get(name)}
     named |= set(options.get("measure") or ())
     if missing := named - set(dataset.variables):
         raise BadInput(f"the Dataset has no variable {min(missing)!r}, but only {list(dataset.data_vars)}")
     named |= _twins(options) & set(dataset.variables)
+    if stated:
+        dataset = dataset.copy(deep=False)
+        for name, units in stated.items():
+            dataset.variables[name].attrs["units"] = units
     script = ScriptInput(dataset, _census_description.used_names(dataset, named), rereadable)
     dataset = script.dataset
     description = _census_description.Description(script, options, named, lambda name: _projections_of(dataset, name))
@@ -59,7 +63,7 @@ def input_for(dataset: Any, options: dict[str, Any], rereadable: Iterable[Any]) 
         description.name_coordinates()  # the script may have given the fields some that their files do not name
         model, files_suffice = _model_grids.recognise(description.for_engine(), options), False
     u, v = dataset[model.field_names()[0]], dataset[model.field_names()[-1]]
-    paths = _census_in_place.files_of(dataset, named) if files_suffice else None
+    paths = _census_in_place.files_of(dataset, named) if files_suffice and not stated else None
     in_files = _summary_of(paths, options) if paths else None
     if in_files is None:
         paths = None
@@ -89,12 +93,11 @@ def input_for(dataset: Any, options: dict[str, Any], rereadable: Iterable[Any]) 
         _refuse_interleaved(read_u, read_v)
         _refuse_doubled_axes(read_u)
         for field in read_u, read_v:
-            _refuse_mixed_units(dataset, field)
+            _stored_units.refuse_mixed_velocity(field)
             if not options.get("land_is_marked"):
                 _refuse_lost_land(dataset, field, description)
-        for name in options.get("measure") or ():
-            if view := script.reader.files.selections_in(dataset[name])[0]:  # so the script has converted nothing
-                _refuse_mixed_measure(dataset, name, _paths_in(view))
+        for name in (name for name in options.get("measure") or () if name not in stated):
+            _stored_units.refuse_mixed_measure(dataset[name])
         _versions.warn_if_untested()
         description.chosen_coordinates = model.coordinate_names()
         time_axes = {name: model.dimensions(at)[0] for at, name in enumerate(model.field_names())}
@@ -237,38 +240,6 @@ def _refuse_other_directions(dataset: Any, u: Any, model: Any) -> None:
             raise BadInput(f"the Dataset was reversed or transposed, so {u.name} may no longer point toward rising "
                            f"columns as in {path}. Leave the axes in that order; or if you have turned the velocities "
                            'too, give components="grid"')
-
-
-def _units_in_files(dataset: Any, name: str) -> Iterator[tuple[str, str]]:
-    """With their paths, if a lazy variable reads several."""
-    if len(paths := _unread_files(dataset, name)) < 2:
-        return
-    with contextlib.suppress(BadInput):  # the engine cannot read them
-        files = _datasets.Dataset(_datasets.Names(paths))
-        for number, path in enumerate(files.paths):
-            with contextlib.suppress(BadInput):  # it has other variables
-                yield path, str(files.in_file(name, number).attrs.get("units", ""))
-
-
-def _refuse_mixed_units(dataset: Any, field: Any) -> None:
-    """xarray joins files whatever their units, and keeps those of the first."""
-    paths_by_unit: dict[float, str] = {}
-    for path, units in _units_in_files(dataset, field.name):
-        if unit := _engine.parse_unit(units):
-            paths_by_unit.setdefault(unit.scale, path)
-    if len(paths_by_unit) > 1:
-        raise BadInput(f"{field.name} has other units in {' than in '.join(list(paths_by_unit.values())[:2])}. Convert "
-                       "one of the files; or if you have converted it in the script, call .load() first")
-
-
-def _refuse_mixed_measure(dataset: Any, name: str, read: set[str]) -> None:
-    """As `_refuse_mixed_units`, for any quantity. `read` has the files or Zarr arrays from which it takes cells."""
-    read = read | set(map(os.path.dirname, read))
-    known = [(path, units) for path, units in _units_in_files(dataset, name) if units.strip() and path in read]
-    for path, units in known[1:]:
-        if not _engine.same_units(units.strip(), known[0][1].strip()):
-            raise BadInput(f"{name} has other units in {known[0][0]} than in {path}. Convert one of the files; or if "
-                           "they mean the same, call .load() first")
 
 
 def _unmasked_land(dataset: Any, field: Any) -> Iterator[tuple[str, Any, float]]:

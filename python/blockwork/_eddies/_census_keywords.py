@@ -46,6 +46,17 @@ def split(keywords: Mapping[str, Any]) -> tuple[dict[str, Any], dict[str, Any]]:
     return own | cutoffs(own), others
 
 
+def take_stated_units(own: dict[str, Any]) -> dict[str, str]:
+    """Those of `measure={"sst": "degC", "so": None}`, of which it leaves only the names."""
+    if not isinstance(given := own.get("measure"), Mapping):
+        return {}
+    if not all(units is None or (isinstance(units, str) and units.strip()) for units in given.values()):
+        raise BadInput('the census\'s `measure` takes the names of variables, or a unit or None for each, as in '
+                       '{"sst": "degC"}. To measure another array, assign it to the Dataset')
+    own["measure"] = list(given)
+    return {name: units for name, units in given.items() if units}
+
+
 def _range_text(axis: str, ends: Any) -> str:
     if isinstance(ends, slice) and ends.step is None:
         ends = ends.start, ends.stop
