@@ -18,6 +18,7 @@ from ._calls._compute import compute
 from ._calls._label import label
 from ._calls._link import link
 from ._reading._model_grids import CurvilinearGrid, ModelGrid, faces_to_cells
+from ._launching._may_differ import may_differ
 from ._launching._options import arguments
 from ._launching._pool import Pool, connect
 from ._writing._outputs import Table
@@ -35,5 +36,5 @@ __all__ = [
     "Pool", "connect",
     "Dataset", "Variable", "open",
     "advect", "histogram", "label", "link", "map_overlap", "measure", "persistence", "quantile", "reduce", "top",
-    "apply", "compute",
+    "apply", "compute", "may_differ",
 ]

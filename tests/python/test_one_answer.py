@@ -99,7 +99,8 @@ SETTINGS = {
     "a module's table of sets that is only asked": (ELSEWHERE + "value = lambda: int('u' in physics.GROUPS['all'])",
                                                     {"lib/physics.py": f"GROUPS = dict(all={NAMES})"}, ""),
     "a module's unused time, beside getattr": (ELSEWHERE + "value = lambda: getattr(2, 'real') * physics.GAIN", {
-        "lib/physics.py": "import time\nGAIN, STARTED = 1, time.time()"}, ""),
+        "lib/physics.py": "import blockwork, time\nblockwork.may_differ('physics.STARTED')\n"
+                          "GAIN, STARTED = 1, time.time()"}, ""),
     "a scratch folder in the environment": (
         "os.environ['SCRATCH'] = tempfile.mkdtemp(dir='.')\nvalue = lambda: os.getenv('SCRATCH', '.') and 1", {}, ""),
     "a check for missing names": (f"names = {NAMES}\ndef value():\n    missing = names - set(sorted(names))\n"
@@ -342,12 +343,6 @@ SERIES = {
         STEPS["count"] = lambda: len(STEPS)
         print(gathered(lambda: STEPS["count"]() + sum(LEVELS)))
     """,
-    "settings of a module that are read by a formatted name": """
-        import model
-        model.FILL, model.Basin.depth = np.float32(7), 30
-        setting = lambda holder, name: getattr(holder, name.swapcase())
-        print(gathered(lambda: setting(model, "fill") * setting(setting(model, "bASIN"), "DEPTH")))
-    """,
     "a generator that the script gives to a module": """
         import model
         model.late, model.rng = np.random.default_rng(1), np.random.Generator(bits := np.random.Philox(2))
@@ -424,41 +419,6 @@ def test_nodes_may_be_started_from_different_folders(jobs):
                               jobs.folder / "ledger", "--", sys.executable, jobs.folder / "script.py"),
                         jobs.folder / name) for name, start in [("a", "."), ("b", "..")]]
     assert [node.wait() for node in nodes] == [0, 0], [node.stderr for node in nodes]
-
-
-def printed_here_and_there(folder, pool, module, preparation):
-    """The job finds its module's function by a name that it computes."""
-    (folder / "sea.py").write_text("import numpy as np\n" + textwrap.dedent(module))
-    (folder / "job.py").write_text(textwrap.dedent(f"""
-        import blockwork as bw, sea
-        {preparation}
-        job = bw.Job(blocks=1)
-        job.self_contained()
-        job.load(lambda: getattr(sea, "DENSITY".lower())(), rereadable=True)
-        greatest = job.merge(float, max)
-        print(job.run(processes=1).get(greatest))
-    """))
-    return [subprocess.run([sys.executable, "job.py", *where], cwd=folder, stdout=subprocess.PIPE, text=True,
-                           timeout=TIMEOUT_SECONDS, check=True).stdout for where in ([], ["--pool", pool])]
-
-
-@pytest.mark.parametrize("table, size", [("table", 40_000), ("_table", 4)])
-def test_a_modules_flag_is_not_sent_without_the_table_that_it_guards(tmp_path, pool, table, size):
-    module = f"""
-        is_loaded, {table} = False, np.zeros({size})
-        def density():
-            global is_loaded
-            if not is_loaded:
-                is_loaded, {table}[:] = True, 1025
-            return {table}[0]
-    """
-    assert printed_here_and_there(tmp_path, pool, module, "sea.density()") == ["1025.0\n"] * 2
-
-
-@pytest.mark.known_issue("a-pool-misses-a-setting-beside-a-large-table")
-def test_a_setting_beside_a_large_table_is_sent(tmp_path, pool):
-    module = "BASE, table = 1000, np.zeros(40_000)\ndensity = lambda: BASE + table[0]"
-    assert printed_here_and_there(tmp_path, pool, module, "sea.BASE = 1025") == ["1025.0\n"] * 2
 
 
 def test_the_packages_are_searched_once_for_all_that_may_be_markers(monkeypatch):

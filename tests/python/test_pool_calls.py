@@ -15,6 +15,8 @@ from pools import start_pool
 
 import blockwork as bw
 
+bw.may_differ(__name__, "harness", "object_store", "pools")  # pytest has rewritten their assertions.
+
 
 @pytest.fixture(scope="module")
 def machines(tmp_path_factory):
@@ -170,7 +172,7 @@ def test_each_job_imports_the_analysts_modules_afresh_and_refuses_other_ones(tmp
     model = importlib.import_module("pooled_model")
     assert run() == 4
     model.FACTOR = 2
-    with pytest.raises(bw.BadInput, match="another one on the pool's machines"):
+    with pytest.raises(bw.BadInput, match=r"pooled_model.FACTOR.*importlib.reload\(pooled_model\)"):
         run()
     write(30)
     importlib.reload(model)

@@ -11,17 +11,29 @@ from harness import TIMEOUT_SECONDS, wait_until
 from pools import start_pool
 from test_one_answer import pool  # noqa: F401
 
-# No digest can tell what `hidden` calls.
+# No digest can tell what `hidden` calls. With $REMEDY, `show` pastes that remedy from a refusal, and tries again.
 HEAD = """
-import functools, numpy as np, blockwork as bw, sea
+import functools, importlib, os, re, sys, numpy as np, blockwork as bw, sea
 hidden = lambda: getattr(sea, "DENSITY".lower())()
-def show(load, *left_out):
+def answer(load, *left_out):
     job = bw.Job(blocks=1)
     job.leave_out_of_fingerprint(*left_out)
     job.self_contained()
     job.load(load, rereadable=True)
     states = job.gather(lambda state: [state])
-    print(*job.run(processes=1).get(states))
+    return job.run(processes=1).get(states)[0]
+def show(load, *left_out):
+    try:
+        return print(answer(load, *left_out))
+    except (bw.BadInput, bw.JobFailed) as refusal:
+        if not os.getenv("REMEDY"):
+            raise
+        steps = re.search(r"undo the change: (?P<undo>.*)\\. Or if .* say so: (?P<word>.*)", str(refusal))
+        assert steps, refusal
+    is_modules = load is getattr(sea, "density", None)
+    exec(steps[os.environ["REMEDY"]], sys.modules | globals())
+    load = sea.density if is_modules else load
+    print("refused", answer(load, *left_out))
 """
 HANDLE = """
     import sqlite3
@@ -41,8 +53,8 @@ SET_UP = """
         return BASE + int(os.getenv("SEA_SALT", 0))
 """
 
-# The module, the script, and what that prints.
-SENT = {
+# The module, the script, and what that prints on the client's own host.
+SCENARIOS = {
     "a list under other names": ("""
         LEVELS = _own = [1]
         def counter(levels): return lambda: len(levels)
@@ -52,6 +64,21 @@ SENT = {
     "a list that is a default": ("LEVELS = [1]\ndef density(given=LEVELS): return sum(given)",
                                  "sea.LEVELS.append(5)\nshow(hidden)\nsea.LEVELS = [9]\nshow(hidden)", "6 6"),
     "a large table": ("table = np.zeros(40_000)\ndensity = lambda: table[-1]", "sea.table += 2\nshow(hidden)", "2.0"),
+    "a setting beside a large table": ("BASE, table = 1000, np.zeros(40_000)\ndensity = lambda: BASE + table[0]",
+                                       "sea.BASE = 1025\nshow(hidden)", "1025.0"),
+    "settings that are read by a formatted name": ("FILL = -9.\nclass Basin: depth = 1", """
+        sea.FILL, sea.Basin.depth = np.float32(7), 30
+        setting = lambda holder, name: getattr(holder, name.swapcase())
+        show(lambda: setting(sea, "fill") * setting(setting(sea, "bASIN"), "DEPTH"))
+    """, "210.0"),
+    **{f"a flag that guards {table}": (f"""
+        is_loaded, {table} = False, np.zeros({size})
+        def density():
+            global is_loaded
+            if not is_loaded:
+                is_loaded, {table}[:] = True, 1025
+            return {table}[0]
+    """, "sea.density()\nshow(hidden)", "1025.0") for table, size in [("table", 40_000), ("_table", 4)]},
     "a private setting": ("_base = 1\ndensity = lambda: _base", "sea._base = 2\nshow(hidden)", "2"),
     "a setting beside what is no data": ("""
         import abc, re, typing
@@ -79,7 +106,7 @@ SENT = {
         "BASE, scale = 1, functools.cache(lambda: 2)\ndef density(): return BASE * scale()",
         "sea.density()\nsea.BASE = 3\nshow(sea.density, 'BASE')", "6"),
     "a class that an earlier call has sent": (
-        "class Salt: base = 2\nwater = None\ndensity = lambda: water.base",
+        "class Salt: base = 2\nwater = None\ndensity = lambda: getattr(water, 'base', 1)",
         "show(lambda kind=sea.Salt: kind.base)\nsea.water = sea.Salt()\nshow(hidden)", "2 2"),
     "an object that deletes its folder": ("""
         import os, tempfile
@@ -297,13 +324,48 @@ SENT = {
         table, limit, top, below = pandas.DataFrame({"a": [1, 2, 3, 4]}), 1, 4, "a < @top"
         show(lambda: len(table.query("a > @limit").query(below)))
     """, "2"),
+    "cached settings": (
+        "@functools.cache\ndef settings(): return {'base': 1}\ndef density(): return settings()['base']",
+        "sea.settings()['base'] = 2\nshow(sea.density)", "2"),
+    "a cached generator": ("@functools.cache\ndef rng(): return np.random.default_rng(1)", """
+        sea.rng()
+        show(lambda: sea.rng().random() < 1)
+        print(sea.rng().random() == np.random.default_rng(1).random())
+    """, "True False"),
+    "a result from before a change": ("", """
+        gain, times = 1, functools.cache(lambda count: gain * count)
+        times(2)
+        gain = 100
+        show(lambda: times(2) + times(7))
+    """, "702"),
+    "a set-up that converts a table": ("""
+        depths = np.array([100., 200.])
+        @functools.cache
+        def set_up(): depths[:] /= 100
+        def density(): return set_up() or depths.sum()
+    """, "sea.density()\nshow(hidden)", "3.0"),
 }
-MISSED = {"a list under other names", "a list that is a default", "a large table", "a private setting",
-          "a setting beside what is no data", "a flag whose table is in another module", "a choice of function",
-          "an object and its class", "a setting beside a log", "a handle in a default, which a flag guards",
-          "a flag and a table that are left out", "a setting behind an accessor", "the options of a compiled helper",
-          "a module whose name is in a variable", "a class that an earlier call has sent"}
-IS_MISSED = pytest.mark.known_issue("a-pool-misses-a-setting-beside-a-large-table")
+# What these print once the script has pasted the first remedy, which undoes its change. The word would be false.
+UNDONE = {
+    "a list under other names": "refused 4", "a list that is a default": "refused 1 refused 1",
+    "a large table": "refused 0.0", "a private setting": "refused 1", "a setting beside what is no data": "refused 1",
+    "a setting that is left out, beside a cache": "refused 2", "a class that an earlier call has sent": "2 refused 1",
+    "a setting behind an accessor": "refused 1", "a module whose name is in a variable": "refused 1",
+    "a choice of function": "refused 1 refused 1", "an object and its class": "refused 0",
+    "a setting beside a log": "refused 1", "a handle beside a setting": "refused 1000",
+    "cached settings": "refused 1", "a cached generator": "refused True True",
+    "a result from before a change": "refused 900", "a setting beside a large table": "refused 1000.0",
+    "settings that are read by a formatted name": "refused -9.0"}
+# These are refused too, but the word is true of them, and then gives the answer of the client's host.
+NEED_THE_WORD = {
+    "a flag whose table is in another module", "a flag and a table that are left out", "a private flag of a set-up",
+    "a public flag of a set-up", "an object that deletes its folder", "a table whose keys are in another",
+    "a flag of a handle that no import makes", "an object with an array and its view", "a handle", "a cached set-up",
+    "a module that has only been tried", "an object from before a reload", "a default beside one that cannot be sent",
+    "a handle in a callback that catches errors", "a handle in a default, which a flag guards", "a cache of handles",
+    "a lock beside a filled default", "a table of which another row is picked", "a work array and its view",
+    "an unused value that cannot be loaded", "a set-up that converts a table", "a flag that guards table",
+    "a flag that guards _table"}
 
 # The module, the script, what that prints on a pool, and a part of the refusal that follows.
 REFUSED = {
@@ -342,43 +404,22 @@ REFUSED = {
     """, "1.0", "Numba has compiled"),
 }
 
-# As `SENT`, but a pool gets these wrong.
-CACHED = {
-    "settings": ("@functools.cache\ndef settings(): return {'base': 1}\ndef density(): return settings()['base']",
-                 "sea.settings()['base'] = 2\nshow(sea.density)", "2"),
-    "a generator": ("@functools.cache\ndef rng(): return np.random.default_rng(1)", """
-        sea.rng()
-        show(lambda: sea.rng().random() < 1)
-        print(sea.rng().random() == np.random.default_rng(1).random())
-    """, "True False"),
-    "a result from before a change": ("", """
-        gain, times = 1, functools.cache(lambda count: gain * count)
-        times(2)
-        gain = 100
-        show(lambda: times(2) + times(7))
-    """, "702"),
-    "a set-up that converts a table": ("""
-        depths = np.array([100., 200.])
-        @functools.cache
-        def set_up(): depths[:] /= 100
-        def density(): return set_up() or depths.sum()
-    """, "sea.density()\nshow(hidden)", "3.0"),
-}
 
-
-def run(folder, module, script, *options):
+def run(folder, module, script, *options, **environment):
     (folder / "sea.py").write_text("import functools, numpy as np\n" + textwrap.dedent(module))
     (folder / "flags.py").write_text("is_loaded = False")
     (folder / "job.py").write_text(HEAD + textwrap.dedent(script))
     return subprocess.run([sys.executable, "job.py", *options], cwd=folder, capture_output=True, text=True,
-                          timeout=TIMEOUT_SECONDS, env=os.environ | {"PYTHONHASHSEED": "random"})
+                          timeout=TIMEOUT_SECONDS, env=os.environ | {"PYTHONHASHSEED": "random"} | environment)
 
 
-@pytest.mark.parametrize("row", [pytest.param(row, marks=IS_MISSED if row in MISSED else ()) for row in SENT])
-def test_a_pool_has_the_clients_state(tmp_path, pool, row):  # noqa: F811
-    module, script, right = SENT[row]
-    done = run(tmp_path, module, script, "--pool", pool)
-    assert (done.returncode, done.stdout.split()) == (0, right.split()), done.stderr
+@pytest.mark.parametrize("row", SCENARIOS)
+def test_a_pool_has_the_clients_state_or_names_a_remedy(tmp_path, pool, row):  # noqa: F811
+    module, script, right = SCENARIOS[row]
+    remedy, printed = ("undo", UNDONE[row]) if row in UNDONE else (
+        ("word", f"refused {right}") if row in NEED_THE_WORD else ("", right))
+    done = run(tmp_path, module, script, "--pool", pool, REMEDY=remedy)
+    assert (done.returncode, done.stdout.split()) == (0, printed.split()), done.stderr
 
 
 @pytest.mark.parametrize("row", REFUSED)
@@ -394,6 +435,9 @@ def test_a_job_runs_although_an_unused_value_differs_on_some_machines(jobs, monk
     dir = start_pool(jobs, 1).dir
     module = "import os, types\nsite = types.SimpleNamespace(name=os.getenv('SEA_SITE'))\ndef density(): return 1"
     script = "job = bw.Job(blocks=3)\njob.self_contained()\njob.load(hidden)\njob.each(int)\njob.run()"
+    alone = run(jobs.folder, module, "show(lambda: hidden() and sea.site.name)", "--pool", dir)  # The others refuse.
+    assert alone.stdout == "the client's\n" or "bw.may_differ('sea.site')" in alone.stderr, alone.stderr
+    script = "bw.may_differ('sea.site')\n" + script
     done = run(jobs.folder, module, script, "--pool", dir)  # One machine alone could not save that input.
     assert done.returncode == 0, done.stderr
 
@@ -422,6 +466,7 @@ def test_later_machines_take_a_job_over_although_an_unused_value_differs(jobs, m
             if state[0] > 12: open("reached", "w").close()
             if os.getenv("SEA_SITE"): open("joined", "w").close()
             return not os.path.exists("go")
+        bw.may_differ("sea.site")
         job = bw.Job(blocks=4)
         job.self_contained()
         job.load(lambda: print(end="x", file=open("loads", "a"), flush=True) or [hidden()])
@@ -443,14 +488,6 @@ def test_later_machines_take_a_job_over_although_an_unused_value_differs(jobs, m
         finally:
             (jobs.folder / "go").touch()
     assert (call.result().returncode, (jobs.folder / "loads").read_text()) == (0, "xxxx"), call.result().stderr
-
-
-@pytest.mark.known_issue("a-pool-computes-what-the-client-has-cached")
-@pytest.mark.parametrize("row", CACHED)
-def test_a_pool_has_a_cached_result_that_the_script_has_changed(tmp_path, pool, row):  # noqa: F811
-    module, script, right = CACHED[row]
-    done = run(tmp_path, module, script, "--pool", pool)
-    assert (done.returncode, done.stdout.split()) in [(0, right.split()), (2, [])]
 
 
 WRAPPED = [

@@ -53,8 +53,9 @@ def _compiled_again(dispatcher: Any, signature: Any, inherited: dict[str, Any]) 
         options = inherited | dispatcher.targetoptions
         fresh = type(dispatcher)(function, locals=dispatcher.locals, targetoptions=options)
         function.__globals__.update({name: fresh for name, one in own.__globals__.items() if one is dispatcher})
-        fresh.compile(signature)
-        return next(one for one in fresh.overloads.values() if one.signature == signature)
+        # A constant that the function returns is part of its type, and may be the one that has changed.
+        fresh.compile(signature.args if hasattr(signature.return_type, "literal_value") else signature)
+        return fresh.overloads[signature.args]
     except Exception:
         return None
 
@@ -85,13 +86,14 @@ def _choices(dispatcher: Any, compiled: Any) -> Iterator[dict[str, Any]]:
 
 
 def _heirs(values: Iterable[Any]) -> dict[tuple[str, int, int], Any]:
-    """The analyst's functions that leave `fastmath` to their first caller, by their names, lines and numbers.
+    """The analyst's functions that leave `fastmath` to their first caller, by their full names, lines and numbers.
     One with a cache on disk gets the client's code from there."""
     found, counts = {}, collections.Counter[tuple[str, int]]()
-    for one in values:
+    for one in {id(one): one for one in values}.values():
         if type(one).__name__ == "CPUDispatcher" and is_analysts_code(one.py_func) and not (
                 one.stats.cache_path or one.targetoptions.keys() & {"fastmath", "parallel"}):  # which starts threads
-            counts[name := (one.py_func.__qualname__, one.py_func.__code__.co_firstlineno)] += 1
+            own = one.py_func
+            counts[name := (f"{own.__module__}.{own.__qualname__}", own.__code__.co_firstlineno)] += 1
             found[*name, counts[name]] = one
     return found
 

@@ -25,13 +25,15 @@ from .._plans._grid import Grid
 from .._reading._datasets import Dataset, Variable
 from .._reading._xarray import _NETCDF
 from .._workers._layouts import array_from, cells_in, layout_of
+from . import _may_differ
 from ._compiled import InheritedOptions, refuse_stale_functions
 from ._held_files import HeldByXarray, recipe_of_map
 from ._imported_values import ReceivedValues, SentValues
 from ._loaded_code import LoadedCode
-from ._module_settings import ModuleSettings
+from ._module_state import ModuleStates, PartialDigest, refuse_cached_results
 from ._settings import Settings
 from ._shared_objects import Place, SharedObjects
+from ._value_parts import dispatches, is_cache
 
 # The analyst's classes that a client has sent, by their ids there. An answer names them by those, since cloudpickle
 # would replace the methods of the client's class by copies, which have their own copy of the script's variables.
@@ -69,11 +71,6 @@ def _cached(function: Any, parameters: dict[str, Any]) -> Any:
     return functools.lru_cache(**parameters)(function)
 
 
-def _dispatches(value: Any) -> bool:
-    """Whether `functools.singledispatch` has made it."""
-    return inspect.isfunction(value) and value.__code__.co_qualname == "singledispatch.<locals>.wrapper"
-
-
 def _register(function: Any, registry: dict[type, Any]) -> None:
     for kind, one in registry.items():
         function.register(kind, one)
@@ -105,6 +102,7 @@ class Freezer(cloudpickle.Pickler):
         self._job = job
         self.code: list[Any] = []  # the analyst's functions, classes and modules that it has met
         self.libraries: set[str] = set()  # the modules of the other functions
+        self.caches: list[Any] = []  # the script's cached functions, which are sent without their results
         self.opened: list[Any] = []  # what the machines will open again
         self.in_netcdf: list[Any] = []  # xarray's arrays
         self.labelled: list[Any] = []  # its DataArrays and Datasets
@@ -168,9 +166,12 @@ class Freezer(cloudpickle.Pickler):
     def _recipe_from_functools(self, value: Any) -> Any:
         if type(value) is functools.cached_property:  # It has a lock.
             return functools.cached_property, (value.func,), {"attrname": value.attrname}
-        if _dispatches(value) and value.__module__ == "__main__":
+        if dispatches(value) and value.__module__ == "__main__":
             return functools.singledispatch, (value.__wrapped__,), dict(value.registry), None, None, _register
-        if type(value).__name__ == "_lru_cache_wrapper" and value.__module__ == "__main__":
+        if is_cache(value) and value.__module__ != "__main__" and is_analysts_code(inspect.unwrap(value)):
+            self.code.append(inspect.unwrap(value))  # It goes by its name, so pickle does not show that function.
+        if is_cache(value) and value.__module__ == "__main__":
+            self.caches.append(value)
             return _cached, (value.__wrapped__, value.cache_parameters())
         return None
 
@@ -212,13 +213,13 @@ def frozen(value: Any) -> bytes:
     return freezer.file.getvalue()
 
 
-class _DigestOfThawed(Digest):
+class _DigestOfThawed(PartialDigest):
     def _parts(self, value: Any) -> Iterable[Any]:
         return super()._parts(set(value) if issubclass(type(value), InOrder) else value)
 
     def _parts_of_code(self, value: Any) -> Iterable[Any]:
         """Cloudpickle keeps the attributes of a class, but not their order, its slots or a metaclass's own."""
-        if _dispatches(value):
+        if dispatches(value):
             return [value.registry]
         if not (isinstance(value, type) and is_analysts(value.__module__)):
             return super()._parts_of_code(value)
@@ -238,7 +239,7 @@ class Fingerprint:
     def __init__(self, freezer: Freezer, left_out: Collection[str], steps: Any, roots: list[Any],
                  orders: Orders) -> None:
         self._parts, self._left_out = [*freezer.code, *freezer.opened], {*left_out, "open"}
-        self._hash = (digest := _DigestOfThawed(self._left_out)).of(self._parts, steps)
+        (digest := _DigestOfThawed(self._left_out)).of(self._parts, steps)
         self.imports = sorted({name for code in digest.code if inspect.isfunction(code) and is_analysts_code(code)
                                for name in imports_of(code) if name in sys.modules and is_analysts(name)})
         self.imports += sorted(freezer.libraries)  # or a closure of theirs would pass for the analyst's
@@ -250,9 +251,12 @@ class Fingerprint:
         self.generators = freezer.shared.generators()
         self.generators.add_hidden(digest.values_met())
         self._settings, self._code = Settings(), LoadedCode()
-        self._of_modules = ModuleSettings() if freezer.code else None
+        self._may_differ, self._of_modules = set(_may_differ.named), ModuleStates() if freezer.code else None
+        self._hash = self._hash_beside_modules(steps)
+        refuse_cached_results(freezer.caches)
         self._in_queries = _named_in_queries(freezer.code, digest.words())
         refuse_stale_functions(met := digest.values_met() if "numba" in sys.modules else [])
+        met += self._compiled_in_modules()
         self._inherited = InheritedOptions(met)
         self._orders = orders.digests(_digest_of_thawed)
         self._roots = roots if self._orders else []
@@ -261,6 +265,14 @@ class Fingerprint:
             (module, name, one) for module in (list(sys.modules) if walked else ()) if is_analysts(module)
             for name, one in getattr(sys.modules[module], "__dict__", {}).items() if id(one) in walked]
         self._files = HeldByXarray(freezer.in_netcdf, freezer.labelled)
+
+    def _hash_beside_modules(self, steps: Any) -> str:
+        """Their variables are compared more exactly, and with a better message, by `ModuleStates`."""
+        covers = self._of_modules.covers if self._of_modules else _may_differ.is_named
+        return _DigestOfThawed(self._left_out, covers).of(self._parts, steps)
+
+    def _compiled_in_modules(self) -> list[Any]:
+        return self._of_modules.survey.compiled if self._of_modules else []
 
     def _values_met(self, steps: Any) -> list[Any]:
         (digest := _DigestOfThawed(self._left_out)).of(self._parts, steps)
@@ -277,17 +289,17 @@ class Fingerprint:
         _sent_classes.update(self._classes)
         self.generators.take_over()
         self._settings.apply()
+        _may_differ.named.update(self._may_differ)
         self._code.check()
         self._files.hold()
         self.generators.take_over_hidden(lambda: self._values_met(steps))
-        if _DigestOfThawed(self._left_out).of(self._parts, steps) != self._hash:
+        if self._of_modules:
+            self._of_modules.check(after_import=lambda: self._inherited.compile(self._compiled_in_modules))
+        if self._hash_beside_modules(steps) != self._hash:
             raise BadInput("the job is another one on the pool's machines, which import your modules and open your "
                            "files afresh. If you have edited one of those, reload it or open it again. If you have "
-                           "set a variable inside a module, pass its value to your function instead. If you have "
                            "changed an array since you gave it to a step, give the step a copy")
-        if self._of_modules:
-            self._of_modules.apply()
-        self._inherited.compile(lambda: self._values_met(steps))
+        self._inherited.compile(lambda: self._values_met(steps) + self._compiled_in_modules())
         for function, variables in self._in_queries:
             function.__globals__.update(variables)
         here = Orders(self._roots, self._left_out).digests(_digest_of_thawed) if self._orders else {}

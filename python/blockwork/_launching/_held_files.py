@@ -5,6 +5,7 @@ So the client makes sure that the name still leads to its file, and each machine
 
 import contextlib
 import functools
+import gc
 import io
 import mmap
 import os
@@ -20,7 +21,7 @@ from .._reading import _remembered, _vouched
 from .._reading._age import is_old, version
 from .._reading._lazy import NOT_RECOGNISED
 from .._reading._replaced import OPEN_AGAIN, ReplacementCheck, is_held_open
-from .._reading._xarray import path_of
+from .._reading._xarray import _NETCDF, path_of
 
 
 def _replaced(path: str, remedy: str = "map it again") -> BadInput:
@@ -104,3 +105,21 @@ class HeldByXarray:
             leaf.datastore._manager.acquire()
             if version(path) != held:
                 raise _replaced(path, OPEN_AGAIN)
+
+
+def _is_open_but_deleted(path: str) -> bool:
+    links = (os.path.realpath(f"/proc/self/fd/{number}") for number in os.listdir("/proc/self/fd"))
+    return f"{os.path.realpath(path)} (deleted)" in links
+
+
+def refuse_if_replaced(array: Any) -> None:
+    """For an array that a machine opens by itself, as it imports a module."""
+    if type(array).__name__ in _NETCDF:
+        HeldByXarray([array], [])
+    elif isinstance(array, np.memmap):
+        recipe_of_map(array)
+    elif type(array).__module__.startswith(("netCDF4", "h5py")):
+        for path in filter(_is_open_but_deleted, [path for path in paths_of_leaf(array) if not is_old(path)]):
+            gc.collect()  # Only that closes a Dataset of netCDF4 which nothing names any more.
+            if _is_open_but_deleted(path):
+                raise _replaced(path, "open it again")
