@@ -175,6 +175,7 @@ def _grouped_by_engine(cells: "xarray.Dataset", by: Any) -> Groups | None:
         variable = cells.coords.get(name)
         if not _is_left_to_workers(variable, cells.dims) or not (own := _classes_of(variable.variable, grouper)):
             return None
+        name = variable.name  # which is "month" for "time.month"
         sample = xarray.Dataset(coords={name: ("_sample", np.asarray(own.edges or grouper.labels), variable.attrs)})
         coords |= _coords_of(sample.groupby({name: grouper}))
         classes.append(own)
