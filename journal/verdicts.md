@@ -207,6 +207,10 @@ This page says what has become of each. Where it says that no fix is possible, t
 | `Forked::end` (40fc49b6), and a second outcome beside the last words (5f2e2d4a) | Each has a unit test now, which failed 3 times of 3 without its fix: `Forked.AReaderThatLacksACoreToDieOnIsNotLeftBehind` and `LastWords.NoThreadGoesOnFromItsLaunchWhileAnotherSaysThem`. |
 | `tests/cluster` on a busy host | No failure in 1,038 tests, which are half of it, nor in the 64 of `test_partitions.py`. The rest was not run that way. |
 | E19 | Open, with its test, which has a second case now. No fix was built. Its page has what each `--commit` saves, and what a copy before each callback would cost. |
+| **Pools and the library, at 05d6177e** | |
+| A pool missed `del module.X`, and that an array in a module's dict was a view of another | Both reproduced, and fixed by [comparing all variables](module-state.md#comparing-all-and-sending-nothing). They are rows of `test_modules_on_a_pool.py` |
+| A count by two groupers differed from xarray with flox | Reproduced, and no bug. A group whose cells are all NaN counts 0, as in xarray without flox, and flox gives NaN. No other of 18 counts differed. `test_reduce_by.py` has it |
+| `by="time.month"` on 2-D times named its dimension `time.month` | Reproduced with a grouper that has labels, on a lazy or large field, and [fixed](bugs/reduce-names-its-groups-time-month.md) |
 | **At 414b292c** | |
 | resuming: two nodes are killed in a loop of `compute(append_dim=)` | `blockwork resume` went on in 48 of 48 trials. The same `blockwork node` command was refused in 3 of 18, and that is fixed: `the-same-command-is-refused-just-after-an-append.md` |
 
@@ -217,9 +221,8 @@ These were seen once, or follow from the code, but no test reproduces them relia
 | where | what you would see |
 | --- | --- |
 | losses | One trial on 44 machines, on a badly overloaded host, stayed paused. The same seed had passed before. |
-| pools | Each seen once: a set inside `toolz.curry` had another order on a pool; and a pool missed `del module.X`, and that an array in a module's dict was a view of another. |
+| pools | Seen once: a set inside `toolz.curry` had another order on a pool. |
 | reading | By the code, `rereadable=model.paths` takes a bucket's key with brackets for a pattern again. |
-| the library | A count by two groupers differed from xarray with flox, apparently only in empty groups. `by="time.month"` on 2-D times named its dimension `time.month`. |
 | the census | A sliced Dataset that mixes two scalar depths was accepted, although its paths are refused. Analytic flows with `u` and `v` in separate files were refused as a merged C-grid in 5 of 265 records. |
 | resuming | On a machine that joined in a script's second job, `resume STORE` once said that it holds no job. By the code, a paused job that gets notice does not wait for its lasting copy. |
 | buckets | `test_valid_keys_outlast_a_failed_renewal` failed once at a load of 130, and then passed 36 times. Its keys last 8 s, and had probably expired when their renewal failed. |

@@ -8,7 +8,7 @@ Group: identity. Kind: wrong answer. Rank: 3. State: fixed.
 
 **Cause.** A helper takes `fastmath` from the caller for which it is first compiled. On a machine that was another caller than in the client.
 
-**Fix.** If any function of the job has `fastmath`, a machine first compiles those versions of the helpers that the client has, with their options. [One that the job reaches only by `getattr` is still missed](a-pool-misses-a-setting-beside-a-large-table.md).
+**Fix.** If any function of the job has `fastmath`, a machine first compiles those versions of the helpers that the client has, with their options. [One that the job reaches only by `getattr` was missed until later](a-pool-misses-a-setting-beside-a-large-table.md).
 
 **Test.** `test_state_on_a_pool.py`, the row "compiled helpers that were first called otherwise".
 

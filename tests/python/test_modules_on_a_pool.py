@@ -118,6 +118,18 @@ ORDINARY = {
         def twice(x): return 2 * x
         def density(): return kernel(1.) + scaled(1) + twice(np.ones(1))[0]
     """,
+    "a class of Numba": """
+        import numba
+        @numba.experimental.jitclass([("depth", numba.f8)])
+        class Parcel:
+            def __init__(self): self.depth = 1.
+        def density(): return Parcel().depth
+    """,
+    "a store without consolidated metadata": GRID + """
+    os.path.exists("grid.zarr") or xarray.open_dataset("grid.nc").to_zarr("grid.zarr", consolidated=False)
+    grid = xarray.open_zarr("grid.zarr", consolidated=False, chunks=None)
+    def density(): return float(grid.h[0] + grid.mask.values[0])
+    """,
     "generators": """
         import random
         seeded, unseeded, plain = np.random.default_rng(1), np.random.default_rng(), random.Random()

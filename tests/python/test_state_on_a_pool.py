@@ -394,6 +394,14 @@ REFUSED = {
         in_kelvin = False
         show(lambda: celsius(1.))
     """, "", "Numba has compiled"),
+    "a constant that compiled code returns": ("", """
+        import numba
+        levels = 2
+        count = numba.njit(lambda: levels)
+        count()
+        levels = 3
+        show(lambda: count())
+    """, "", "Numba has compiled"),
     "an array in compiled code": ("", """
         import numba
         gains = np.ones(9)

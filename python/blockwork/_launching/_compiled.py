@@ -55,7 +55,7 @@ def _compiled_again(dispatcher: Any, signature: Any, inherited: dict[str, Any]) 
         function.__globals__.update({name: fresh for name, one in own.__globals__.items() if one is dispatcher})
         # A constant that the function returns is part of its type, and may be the one that has changed.
         fresh.compile(signature.args if hasattr(signature.return_type, "literal_value") else signature)
-        return fresh.overloads[signature.args]
+        return next(one for one in fresh.overloads.values() if one.signature.args == signature.args)
     except Exception:
         return None
 

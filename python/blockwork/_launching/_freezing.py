@@ -17,7 +17,7 @@ import numpy as np
 from .. import _engine
 from .._errors import BadInput
 from .._fingerprint._code import imports_of, is_analysts, is_analysts_code, names_in_code
-from .._fingerprint._digest import Digest, _kinds
+from .._fingerprint._digest import _kinds
 from .._fingerprint._orders import InOrder, Orders, in_order
 from .._fingerprint._task_arguments import is_layer
 from .._plans._block import Answer, Merged

@@ -70,6 +70,11 @@ def _items(mapping: Any) -> list[Any]:
     return [part for item in list(mapping.items()) for part in item]
 
 
+def _attributes(value: Any) -> Any:
+    """Also those in slots."""
+    return getattr(object, "__getstate__")(value)
+
+
 def _parts_of_function(function: FunctionType) -> list[Any]:
     """Its globals are compared under their own names, unless they belong to no module."""
     if dispatches(function):
@@ -122,8 +127,30 @@ def _parts_of_xarray(value: Any, kinds: frozenset[str]) -> list[Any]:
     return [*own, *_items(coords), sorted(value.xindexes, key=str), *_items(accessors)]
 
 
-def _parts_of_handle(value: Any, kinds: frozenset[str]) -> list[Any] | None:
+def _parts_of_library(value: Any, kinds: frozenset[str]) -> list[Any] | None:
     """Of the objects whose pickle cannot be made, or shows more or less than their state. None for any other."""
+    if "numpy.MaskedArray" in kinds:
+        return [value.data, value._mask, str(value.fill_value), value.hardmask]
+    if "numba.ClassType" in kinds:  # Its name holds its address.
+        return [value.class_name, str(value.struct), value.jit_methods, value.jit_props, value.jit_static_methods]
+    if "zarr.BaseCodec" in kinds:  # It keeps the compressor that it makes on its first use.
+        return [value.to_dict()]
+    if "pandas.NDArrayBacked" in kinds:
+        return [value.dtype, value._ndarray, getattr(value, "_freq", None)]
+    if "netCDF4.Dataset" in kinds:
+        return [value.variables, value.groups] if value.isopen() else []
+    if "netCDF4.Variable" in kinds:
+        return [digest_of_all(value), value.mask, value.scale, value.always_mask, value.chartostring]
+    if "_ctypes.CFuncPtr" in kinds:
+        return [value.__name__, value.restype, value.argtypes, value.errcheck]
+    if "ctypes.CDLL" in kinds:  # It remembers each function that it was asked for.
+        return [value._name, *(one for name, one in sorted(vars(value).items()) if name[0] != "_" and (
+            one.argtypes or one.errcheck or one.restype is not value._func_restype_))]
+    return [digest_of_all(value)] if kinds & _KNOWN_TO_DIGEST or "dask.Array" in kinds else None
+
+
+def _parts_of_handle(value: Any, kinds: frozenset[str]) -> list[Any] | None:
+    """As `_parts_of_library`, and also of the locks, streams and the like that Python itself has."""
     if isinstance(value, _WITHOUT_VALUE) or kinds & _KINDS_WITHOUT_VALUE:
         return []
     if isinstance(value, (logging.Logger, logging.Handler)):
@@ -137,22 +164,9 @@ def _parts_of_handle(value: Any, kinds: frozenset[str]) -> list[Any] | None:
         return _items(vars(value))
     if isinstance(value, contextvars.ContextVar):
         return [value.get(None), value.get(...)]
-    if "numpy.MaskedArray" in kinds:
-        return [value.data, value._mask, str(value.fill_value), value.hardmask]
-    if "pandas.NDArrayBacked" in kinds:
-        return [value.dtype, value._ndarray, getattr(value, "_freq", None)]
     if isinstance(value, weakref.ref):
         return [value()]
-    if "netCDF4.Dataset" in kinds:
-        return [value.variables, value.groups] if value.isopen() else []
-    if "netCDF4.Variable" in kinds:
-        return [digest_of_all(value), value.mask, value.scale, value.always_mask, value.chartostring]
-    if "_ctypes.CFuncPtr" in kinds:
-        return [value.__name__, value.restype, value.argtypes, value.errcheck]
-    if "ctypes.CDLL" in kinds:  # It remembers each function that it was asked for.
-        return [value._name, *(one for name, one in sorted(vars(value).items()) if name[0] != "_" and (
-            one.argtypes or one.errcheck or one.restype is not value._func_restype_))]
-    return [digest_of_all(value)] if kinds & _KNOWN_TO_DIGEST or "dask.Array" in kinds else None
+    return _parts_of_library(value, kinds)
 
 
 def _parts_of_pickle(value: Any) -> list[Any]:
@@ -178,8 +192,8 @@ def parts_of(value: Any) -> Iterable[Any]:
         return _items({name: one for name, one in vars(value).items() if name != "_inverted_"})
     bases = [base for base in kind.__mro__[:-1] if base.__module__ not in ("abc", "typing")]
     if all(is_written_by_analyst(base.__module__) for base in bases):
-        return [object.__getstate__(value)]  # Its own pickle may leave something out.
-    own = [object.__getstate__(value)] if is_written_by_analyst(kind.__module__) and hasattr(value, "__dict__") else []
+        return [_attributes(value)]  # Its own pickle may leave something out.
+    own = [_attributes(value)] if is_written_by_analyst(kind.__module__) and hasattr(value, "__dict__") else []
     if (kinds := _kinds(kind)) & {"xarray.DataArray", "xarray.Dataset"}:
         return _parts_of_xarray(value, kinds)
     if "pandas.NDFrame" in kinds:  # Its pickle leaves out the attributes that were added.

@@ -107,12 +107,13 @@ class _Walk:
         del self._open[id(value)]
 
     def _parts(self, value: Any) -> Iterable[Any]:
-        if _is_set(kind := type(value)):
+        kind: Any = type(value)
+        if _is_set(kind):
             return [isinstance(value, set), *([] if self._is_for_sorting else sorted(value, key=self._sorting_key))]
         if kind in _ARRAYS:
             return self._parts_of_array(value)
         if "xarray.Variable" in _kinds(kind):
-            return [value.dims, value.attrs, value.encoding, self._cells_of(value)]
+            return [value.dims, value.attrs, sorted(value.encoding.items()), self._cells_of(value)]
         if (dispatcher := _dispatcher_of(value)) is not None:
             return self._parts_of_compiled(value, dispatcher)
         return parts_of(value)
@@ -156,7 +157,7 @@ class _Walk:
         if self._to_catch_up is None:
             refuse_stale_functions([function])
         self._survey.compiled.append(function)
-        if "numba.DUFunc" in _kinds(type(function)):
+        if type(function).__name__ == "DUFunc":
             for signature in pickle.loads(self._as_in_client(pickle.dumps(list(dispatcher.overloads)))):
                 if signature not in dispatcher.overloads:
                     function.add(signature)
