@@ -170,8 +170,9 @@ ORDINARY = {
 def test_an_ordinary_module_needs_no_word(tmp_path, pool, row):  # noqa: F811
     if row == "compiled code":
         compiled(EXTENSION, "-shared", "-DGAIN=2", "-I" + sysconfig.get_path("include"))(tmp_path / "physics.so")
-    done = run(tmp_path, ORDINARY[row], "sea.density()\nshow(hidden)\nshow(sea.density)", "--pool", pool)
-    here = run(tmp_path, ORDINARY[row], "sea.density()\nshow(hidden)\nshow(sea.density)")
+    # No job may read a store that it does not name, on any host.
+    script = "sea.density()\nshow(sea.density)" + ("" if row.startswith("a store") else "\nshow(hidden)")
+    done, here = run(tmp_path, ORDINARY[row], script, "--pool", pool), run(tmp_path, ORDINARY[row], script)
     assert (here.returncode, done.returncode, done.stdout) == (0, 0, here.stdout), here.stderr + done.stderr
 
 
