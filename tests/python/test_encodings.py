@@ -32,7 +32,7 @@ def series(values, times=DAYS, **attrs):
 
 
 def append(part, path="out.nc", **arguments):
-    return bw.compute(part, path, append_dim="time", **QUICK, **arguments)
+    return bw.compute(part, path, append_dim="time", exist_ok=True, **QUICK, **arguments)
 
 
 def stored(path="out.nc"):
@@ -350,7 +350,7 @@ field = xr.DataArray(np.random.random((2, {cells})), dict(season=["DJF", "JJA"],
 def test_a_mark_that_the_chosen_type_cannot_hold_is_accepted_in_every_part(encoding, cell):
     for day in 0, 0, 1:
         part = xr.DataArray([[1., cell]], {"time": [day]}, ("time", "x"), "v", {"missing_value": -999.})
-        bw.compute(part, "record.nc", append_dim="time", encoding={"v": encoding}, processes=1)
+        bw.compute(part, "record.nc", append_dim="time", encoding={"v": encoding}, processes=1, exist_ok=True)
     np.testing.assert_array_equal(xr.load_dataset("record.nc").v, [[1, np.nan if cell < 0 else cell]] * 2)
 
 
