@@ -203,8 +203,11 @@ void bind_outputs(nb::module_& module, nb::class_<Job>& job_class) {
   bind_whole_file(module);
   module.def("stamp_of_earlier_output", stamp_of_earlier_output);
   module.def("read_excerpt", read_excerpt);
-  module.def("least_age_seconds", bw::least_age_seconds,
-             nb::call_guard<Interruptible, nb::gil_scoped_release>());
+  module.def("least_age_seconds", [](const std::vector<std::string>& urls) {
+    const Interruptible interruptible;
+    const nb::gil_scoped_release waiting;
+    return bw::least_age_seconds(urls);
+  });
   module.def("is_as_published", is_as_published);
   job_class.def("set_provenance",
                 [](Job& job, const Names& command,

@@ -366,7 +366,17 @@ def test_a_server_says_whether_its_store_is_older_than_the_process(tmp_path, scr
     with serving(tmp_path, gives_dates=True) as url:
         done = subprocess.run([sys.executable, job, f"{url}/{name}", "a.zarr/time/c/0" if name == "a.zarr" else name],
                               capture_output=True, text=True)
-    assert done.stdout == "2.0\n" and "BadInput" in done.stderr, done.stderr
+    assert done.stdout == "2.0\n" and "bw.open_dataset" in done.stderr, done.stderr
+
+
+def test_so_does_a_bucket(s3, monkeypatch):
+    bw.compute(forecast(1), "s3://bucket/a.zarr", processes=1)
+    mean = xr.open_zarr("s3://bucket/a.zarr").sst.mean("time")
+    with pytest.raises(bw.BadInput, match="bw.open_dataset"):
+        bw.compute(mean, processes=1)
+    assert bw.compute(bw.open_dataset("s3://bucket/a.zarr").sst.mean("time"), processes=1).values.tolist() == [2] * 4
+    monkeypatch.setattr(_age, "_start_of_process", lambda: time.time() + 5)
+    assert bw.compute(mean, processes=1).values.tolist() == [2] * 4
 
 
 def test_a_file_that_was_written_just_before_the_script_is_old_although_outputs_are_written_beside_it(script):
