@@ -7,6 +7,7 @@ from pathlib import Path
 import pytest
 import xarray as xr
 from harness import BLOCKWORK, blockwork, wait_until
+from pools import start_pool
 from scripts import printed, resume_nodes, start_nodes
 from test_resuming_appends import short_record
 from test_resuming_series import HEAD, fail_here, in_the_folder_of_the_jobs, resumed_on_nodes  # noqa: F401
@@ -114,6 +115,15 @@ def test_a_census_with_nothing_new_needs_the_word(jobs):
         bw.census(record.files[:2], **outputs)
     assert bw.census(record.files[:2], **outputs, exist_ok=True).snapshot.max() == 1
     record.assert_reaches(2)
+
+
+def test_so_does_an_append_on_a_pool(jobs):
+    sst = xr.DataArray([1.], {"time": [0]}, name="sst")
+    options = dict(append_dim="time", pool=start_pool(jobs, 2).dir)
+    bw.compute(sst, "out.nc", **options)
+    with pytest.raises(bw.BadInput, match=REFUSAL):
+        bw.compute(sst, "out.nc", **options)
+    xr.testing.assert_equal(bw.compute(sst, "out.nc", exist_ok=True, **options), sst)
 
 
 def test_so_does_a_plain_census_that_an_append_has_followed(jobs):
