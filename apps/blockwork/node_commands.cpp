@@ -49,6 +49,7 @@ void describe(CLI::App& app, bw::NodeOptions& node, Texts& texts) {
   app.add_option("--start", texts.start)->group("");
   app.add_option("--launch", texts.launch)->group("");
   add_unchanged_flag(app);
+  add_same_jobs_flag(app);
   add_any_order_flag(app);
   app.add_option("--secret", node.secret, "a file from `blockwork secret`")->required();
   app.add_option("--ledger", texts.ledger, "a shared directory, s3://BUCKET/KEY, or etcd's URL,...")
@@ -187,11 +188,15 @@ void begin_with_own_choice(auto& list, const std::string& machine) {
 
 // With --peers, most machines are to leave the ledger alone. Those whose job needs a ticket then
 // get it later, by a stricter rule.
-std::optional<bw::Ticket> ticket_for(const bw::NodeOptions& node, const Texts& texts) {
-  if (node.is_slurms) return bw::Ticket{bw::LaunchId(texts.launch), bw::Ticket::after_any_start};
+void give_tickets(bw::Handover& handover, const Texts& texts) {
+  const bw::NodeOptions& node = *handover.node;
   const bool may_wait =
-      !texts.peers.empty() && node.jobs_dir.empty() && !bw::is_said_to_be_unchanged();
-  return may_wait ? std::nullopt : bw::draw_ticket_for(node);
+      !texts.peers.empty() && node.jobs_dir.empty() && !bw::is_any_word_for_one_launch_said();
+  if (node.is_slurms) {
+    handover.ticket = bw::Ticket{bw::LaunchId(texts.launch), bw::Ticket::after_any_start};
+  } else if (!may_wait) {
+    bw::draw_tickets(handover);
+  }
 }
 
 // Machines that join through peers are too many for each to ask the ledger.
@@ -243,11 +248,11 @@ int node(const Words& words) {
   const std::optional<bool> on_several = began_on_several(node);
   node.began_on_one = on_several == false;
   node.began_on_several = on_several == true;
-  const bw::Handover handover{.resumed = texts.resumed,
-                              .node = node,
-                              .takes_turns = !node.jobs_dir.empty(),
-                              .start = texts.start,
-                              .ticket = ticket_for(node, texts)};
+  bw::Handover handover{.resumed = texts.resumed,
+                        .node = node,
+                        .takes_turns = !node.jobs_dir.empty(),
+                        .start = texts.start};
+  give_tickets(handover, texts);
   // Each machine starts its own interpreter, and all must agree on Python's hash() of a string.
   setenv(bw::hash_seed_variable, bw::hash_seed_at_start().c_str(), /*replace=*/1);
   become_job(handover, program.front(), program);

@@ -93,7 +93,7 @@ class Allocation {
     // Slurm repeats --unchanged, but the user's word does not cover what has changed since.
     is_requeued_ = SlurmRun::current().is_requeue_of(last.run);
     is_unattended_ = is_requeued_ || follows_stall;
-    if (is_unattended_) unsetenv(bw::unchanged_variable);
+    if (is_unattended_) std::ranges::for_each(bw::words_for_one_launch, unsetenv);
     LastCall{SlurmRun::current(), repeats_success_}.write(dir_);
     sequence_.forget_leaders();
   }
@@ -121,12 +121,12 @@ class Allocation {
       const bw::Status status = bw::status_of(ledger);
       if (const Step* last = step_that_ends_it(ledger);
           last != nullptr && !awaits_stalled_leader(*last)) {
-        if (is_unattended_ && is_refused_by_gate(*last)) {
+        if (is_unattended_ && words_needed_by(*last)) {
           bw::say(
               fmt::format("{} a job that runs your own code, so it starts again in a new "
-                          "directory. To go on from its saved work instead: {} --unchanged",
+                          "directory. To go on from its saved work instead: {} {}",
                           is_requeued_ ? "Slurm has requeued" : "this is",
-                          bw::command_on("resume", dir_.path())));
+                          bw::command_on("resume", dir_.path()), *words_needed_by(*last)));
           return std::nullopt;
         }
         // An earlier call of the batch script may also have written this one's input again.
@@ -419,7 +419,7 @@ class Allocation {
       if (!awaited.empty() && std::ranges::count(awaited, step.machine) == 0) continue;
       if (!step.exit_status) return nullptr;
       if (!awaited.empty()) last = &step;
-      if (is_refused_by_gate(step)) refused = &step;
+      if (words_needed_by(step)) refused = &step;
     }
     // A refusal names the remedy, which a step that has merely failed does not.
     return refused != nullptr && last->exit_status != 0 ? refused : last;
@@ -467,9 +467,13 @@ class Allocation {
            (last.exit_status == 1 || is_done_elsewhere(ledger));
   }
 
-  bool is_refused_by_gate(const Step& step) const {
-    return step.exit_status == 2 && bw::read_file(bw::mark_of_refused_work(dir_, step.machine)) ==
-                                        std::to_string(launch_.value);
+  // Nothing unless the gate has refused that step, in this launch.
+  std::optional<std::string> words_needed_by(const Step& step) const {
+    if (step.exit_status != 2) return std::nullopt;
+    const std::string launch = fmt::format("{} ", launch_.value);
+    const std::string mark =
+        bw::read_file(bw::mark_of_refused_work(dir_, step.machine)).value_or("");
+    return mark.starts_with(launch) ? std::optional(mark.substr(launch.size())) : std::nullopt;
   }
 
   int relay(const Step& step, const bw::Status& status) {

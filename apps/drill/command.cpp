@@ -54,6 +54,7 @@ int main(bw::RunOptions options) {
 
   bw::Job<State> job(std::move(options), bw::Grid{.blocks = own.blocks});
   const bw::Merged<std::uint64_t> merged = declare(job, own);
+  job.name("drill");
   job.self_contained();
   job.try_run([&](bw::Result& result) {
     const std::string answer = fmt::format("{:016x}", result.get(merged));

@@ -43,6 +43,7 @@ int main(bw::RunOptions run_options) {
   for (const bw::TableReader& table : plan.inputs()) input = std::move(input) + table.rereadable();
   job.load([] { return Part(); }, input);
   plan.declare(job, std::identity());
+  job.name("tracks");
   job.self_contained();
   job.try_run([&](bw::Result& result) {
     result.notes["tracks"] = plan.track_count();

@@ -144,7 +144,7 @@ nb::class_<Job> bind_plan(nb::module_& module) {
               std::uint32_t group) {
              job.placement_hints({weights, stripe, group});
            })
-      .def("call_site", [](Job& job, const std::string& site) { job.plan().call_site = site; })
+      .def("name", [](Job& job, const std::string& name) { job.name(name); })
       .def("block_memory", [](Job& job, std::uint64_t bytes) { job.block_memory(bytes); })
       .def("reader_memory",
            [](Job& job, std::uint64_t bytes) { job.plan().reader_memory_bytes = bytes; })

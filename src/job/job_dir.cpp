@@ -40,21 +40,21 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NodeOptions, name, dir, secret, network, ledg
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Resources, machines, workers, memory_bytes, over_network,
                                    workers_per_core)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Program, executable, command, cwd, hash_seed)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(JobPosition, ordinal, serial, identity, call_site, named_dir,
-                                   program_dir)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(JobPosition, ordinal, serial, identity, name, named_dir,
+                                   is_named_by_dir, program_dir)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(JobFile, executable, command, cwd, hash_seed, host, position,
                                    fingerprint, machines, processes, ledger, own_etcd, node,
                                    first_node, start, resources_by_request, node_instances)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PoolPlace, dir, job, machines_on_host)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Handover, resumed, from_start, resume_dir, process, node,
-                                   takes_turns, pool, first_node, start, ticket, finished_jobs,
-                                   serial)
+                                   takes_turns, pool, first_node, start, ticket, ticket_on_word,
+                                   finished_jobs, serial)
 
 namespace {
 
 using Json = nlohmann::json;
 
-constexpr int job_layout = 2;  // Each release raises it. Until 0.1.0, job.json had none.
+constexpr int job_layout = 3;  // Each release raises it. Until 0.1.0, job.json had none.
 constexpr const char* from_start_mark = "from-start";
 constexpr std::string_view named_job_prefix = "named-job-";
 

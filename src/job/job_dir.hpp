@@ -74,9 +74,10 @@ struct JobPosition {
   int ordinal = 0;  // how many jobs the program had launched before this one
   int serial = 0;   // how many it had made, with this one and those that it never launched
   Hash identity;    // the fingerprint; or, if another process runs the job, what the program knows
-  Hash call_site;   // of Plan::call_site
-  std::string named_dir;    // the directory, if the program's code chose one for this job
-  std::string program_dir;  // unless it is this job's own. Relative to that, if it lies inside
+  Hash name;        // of Plan::name; zero if it has none
+  std::string named_dir;         // the directory, if the program's code chose one for this job
+  bool is_named_by_dir = false;  // No other job of the program is known to have had `named_dir`.
+  std::string program_dir;       // unless it is this job's own. Relative to that, if it lies inside
 };
 
 struct JobFile : Program {
@@ -133,9 +134,10 @@ struct Handover {
   std::optional<PoolPlace> pool;
   std::optional<NodeOptions> first_node;  // these two are for the JobFile
   int start = 0;
-  std::optional<Ticket> ticket;  // see gate.hpp
-  int finished_jobs = 0;         // that had saved their results when the command was given
-  std::uint64_t serial = 0;      // a random number for each command that hands over
+  std::optional<Ticket> ticket;          // see gate.hpp
+  std::optional<Ticket> ticket_on_word;  // for the jobs that the command's words vouch for
+  int finished_jobs = 0;                 // that had saved their results when the command was given
+  std::uint64_t serial = 0;              // a random number for each command that hands over
 
   int machines_on_host() const { return pool ? pool->machines_on_host : 1; }  // with `node`
 

@@ -34,8 +34,8 @@ std::string name_of_serial(Hash identity) {
   return fmt::format("serial-{:016x}", digest_of(to_bytes(identity)));
 }
 
-std::string name_of_call_site(Hash identity, const std::string& site) {
-  return fmt::format("site-{:016x}", digest_of(to_bytes(identity, site)));
+std::string name_of_call(const std::string& call) {
+  return fmt::format("call-{:016x}", digest_of(to_bytes(call)));
 }
 
 constexpr std::string_view written_prefix = "wrote-";
@@ -145,24 +145,12 @@ void SequenceDir::note_serial(int job, Hash identity, int serial) const {
   replace_file(folder_of(job) / name_of_serial(identity), std::to_string(serial), Durable::yes);
 }
 
-bool SequenceDir::has_call_site(int job, Hash identity, const std::string& site) const {
-  return is_there(folder_of(job) / name_of_call_site(identity, site));
+bool SequenceDir::has_call(int job, const std::string& call) const {
+  return is_there(folder_of(job) / name_of_call(call));
 }
 
-void SequenceDir::forget_other_call_sites(int job, Hash identity, const std::string& site) const {
-  const std::set kept{name_of_call_site(identity, site), name_of_call_site(identity, "")};
-  std::error_code ignored;
-  for (const auto& entry : fs::directory_iterator(through_held(folder_of(job)), ignored)) {
-    const fs::path name = entry.path().filename();
-    if (name.native().starts_with("site-") && !name.has_extension() && !kept.contains(name))
-      fs::remove(entry.path(), ignored);
-  }
-}
-
-// The second write syncs the folder for both.
-void SequenceDir::note_call_site(int job, Hash identity, const std::string& site) const {
-  storage::try_replace_file(folder_of(job) / name_of_call_site(identity, site), "", Durable::no);
-  storage::try_replace_file(folder_of(job) / name_of_call_site(identity, ""), "", Durable::yes);
+void SequenceDir::note_call(int job, const std::string& call) const {
+  storage::try_replace_file(folder_of(job) / name_of_call(call), "", Durable::yes);
 }
 
 // To read a register would make its folder.

@@ -9,8 +9,7 @@
 // its number, and comes to hold:
 //
 //   serial-HASH  how many jobs the program had made, with this one, which has that identity
-//   site-HASH    empty; a machine has launched a job of some identity here from that call site.
-//                Another, for no call site, says that the identity has any
+//   call-HASH    empty; a machine has launched a job here for that Plan::call
 //   result.draft-EPOCH   saved by the machine that was given the result of that epoch
 //   result       the same, once the ledger says that the result of that epoch is published
 //   unsaved      empty; a machine was given the result, but had no room here to save it
@@ -76,11 +75,8 @@ class SequenceDir {
   std::optional<int> serial_of(int job, Hash identity) const;
   void note_serial(int job, Hash identity,
                    int serial) const;  // unless it has one. Throws JobFailed
-  // And one for each call site, since a machine may have entered a folder of its own.
-  bool has_call_site(int job, Hash identity, const std::string& site) const;
-  bool has_any_call_site(int job, Hash identity) const { return has_call_site(job, identity, ""); }
-  void forget_other_call_sites(int job, Hash identity, const std::string& site) const;
-  void note_call_site(int job, Hash identity, const std::string& site) const;  // as far as it can
+  bool has_call(int job, const std::string& call) const;
+  void note_call(int job, const std::string& call) const;  // as far as it can
 
   // The exit status by which a leader under Slurm says that it was replaced while it held the lock
   // of a file. Its successor may have failed for that reason alone.

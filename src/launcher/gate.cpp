@@ -1,12 +1,10 @@
 #include "launcher/gate.hpp"
 
 #include <fmt/format.h>
-#include <fmt/ranges.h>
 
 #include <blockwork/detail/refusals.hpp>
 
 #include "job/ledger_client.hpp"
-#include "job/program_dir.hpp"
 #include "job/sequence_dir.hpp"
 #include "protocol/launches.hpp"
 #include "status/status.hpp"
@@ -20,29 +18,29 @@ namespace {
 const Ticket local_ticket = ticket_of_a_new_launch();
 
 std::optional<Ticket> ticket_of_this_machine;
+std::optional<Ticket> ticket_on_word;
 bool is_word_void = false;
 bool is_job_older_than_command = false;
 
-// The program has been running for some time, so the record proves only that no launch had begun
-// before it started. Nor may a --from-start have come since, unless this process was given it too.
-Ticket draw_late(const Handover& handover) {
-  const NodeOptions& node = handover.first_node ? *handover.first_node : *handover.node;
-  std::optional<Ticket> ticket;
-  wait_for_ledger([&] { return (ticket = draw_ticket_for(node, handover.from_start)).has_value(); },
-                  [] {
-                    throw JobFailed(
-                        "stopped by a signal while waiting for the ledger; give the same command "
-                        "again");
-                  });
-  const bool may_be_stale =
-      !ticket->is_of_first_launch() || (ticket->fresh_starts > 0 && !handover.from_start);
-  if (may_be_stale && !is_said_to_be_unchanged()) ticket->launch = ticket_of_a_new_launch().launch;
-  return *ticket;
+void take_tickets(const Handover& handover) {
+  if (ticket_of_this_machine) return;
+  ticket_of_this_machine = handover.ticket;
+  ticket_on_word = handover.ticket_on_word;
 }
 
-bool is_said(const char* variable) {
-  const char* value = std::getenv(variable);
-  return value != nullptr && std::string_view(value) == "1";
+[[noreturn]] void stop_waiting() {
+  throw JobFailed("stopped by a signal while waiting for the ledger; give the same command again");
+}
+
+// The program has been running for some time, so the record proves only that no launch had begun
+// before it started. Nor may a --from-start have come since, unless this process was given it too.
+void draw_late(Handover handover) {
+  if (handover.first_node) handover.node = handover.first_node;
+  wait_for_ledger([&] { return draw_tickets(handover); }, stop_waiting);
+  Ticket& ticket = *handover.ticket;
+  if (!ticket.is_of_first_launch() || (ticket.fresh_starts > 0 && !handover.from_start))
+    ticket.launch = ticket_of_a_new_launch().launch;
+  take_tickets(handover);
 }
 
 bool has_unfinished_run(const NodeOptions& node) {
@@ -64,12 +62,7 @@ std::optional<LaunchId> first_launch_in(Registers& registers) {
   return from_bytes<LaunchId>(agreed.value_or(own));
 }
 
-}  // namespace
-
-bool is_said_to_be_unchanged() { return is_said(unchanged_variable); }
-bool is_any_order_allowed() { return is_said(any_order_variable); }
-
-std::optional<Ticket> draw_ticket_for(const NodeOptions& node, bool from_start) {
+std::optional<Ticket> draw_ticket_for(const NodeOptions& node, bool from_start, bool on_word) {
   std::optional<SequenceDir> sequence;
   if (!node.jobs_dir.empty()) sequence.emplace(node.jobs_dir);
   // They hold the ledger's directory, so the record is read from the same file system.
@@ -111,7 +104,7 @@ std::optional<Ticket> draw_ticket_for(const NodeOptions& node, bool from_start) 
     // Nor must a directory that is not mounted yet, and so hides the program's later jobs.
     if (sequence && record && record->is_done() && !storage::status_of(sequence->own_folder()))
       ticket.launch = ticket_of_a_new_launch().launch;
-    if (is_said_to_be_unchanged()) {
+    if (on_word) {
       while (job > 1 && !(record && record->launch)) {  // to the latest job that has placed blocks
         if (!read(--job)) return std::nullopt;
       }
@@ -124,24 +117,39 @@ std::optional<Ticket> draw_ticket_for(const NodeOptions& node, bool from_start) 
   }
 }
 
+}  // namespace
+
+// Which words a job needs is not known until the program comes to it, so both tickets are drawn.
+bool draw_tickets(Handover& handover) {
+  const bool has_word = is_any_word_for_one_launch_said();
+  handover.ticket = draw_ticket_for(*handover.node, handover.from_start, /*on_word=*/false);
+  if (handover.ticket && has_word) {
+    handover.ticket_on_word =
+        draw_ticket_for(*handover.node, handover.from_start, /*on_word=*/true);
+    if (!handover.ticket_on_word) handover.ticket.reset();
+  }
+  return handover.ticket.has_value();
+}
+
 Ticket ticket_of_a_new_launch() {
   return {.launch = LaunchId(random_number()), .fresh_starts = Ticket::after_any_start};
 }
 
-Ticket own_ticket(const detail::Plan& plan) {
+Ticket own_ticket(const detail::Plan& plan, Doubts doubts) {
   const Handover handover = Handover::from_environment();
-  if (!ticket_of_this_machine) ticket_of_this_machine = handover.ticket;
+  take_tickets(handover);
   // A closed job needs none, but the program's next job may.
   if (handover.node && !ticket_of_this_machine &&
-      (!plan.is_closed || !handover.node->jobs_dir.empty()))
-    ticket_of_this_machine = draw_late(handover);
-  if (handover.node && !plan.is_closed) use_ticket(handover);
+      (!plan.is_closed() || !handover.node->jobs_dir.empty()))
+    draw_late(handover);
+  if (handover.node && !plan.is_closed()) use_ticket(handover);
+  const bool has_words = !doubts.without_those_answered().any() && !is_word_void;
   Ticket ticket = ticket_of_this_machine.value_or(local_ticket);
+  if (has_words && ticket_on_word) ticket = *ticket_on_word;
   // Elsewhere the work may yet pass to a launch with other settings, which no word has covered.
   const bool is_launch_final =
       !handover.node || handover.node->is_slurms || is_job_older_than_command;
-  ticket.is_trusted =
-      plan.is_closed || (is_said_to_be_unchanged() && !is_word_void && is_launch_final);
+  ticket.is_trusted = !doubts.any() || (has_words && is_launch_final);
   ticket.orders = digest_of(to_bytes(plan.orders));
   return ticket;
 }
@@ -162,15 +170,16 @@ void come_to_job(bool had_finished_before_command) {
 }
 
 void join_new_launch(std::uint32_t fresh_starts) {
-  if (!ticket_of_this_machine) ticket_of_this_machine = Handover::from_environment().ticket;
-  if (!ticket_of_this_machine || ticket_of_this_machine->fresh_starts == Ticket::after_any_start)
-    return;
-  ticket_of_this_machine->launch = ticket_of_this_machine->first_launch;
-  ticket_of_this_machine->fresh_starts = fresh_starts;
+  take_tickets(Handover::from_environment());
+  for (std::optional<Ticket>* const held : {&ticket_of_this_machine, &ticket_on_word}) {
+    if (!*held || (*held)->fresh_starts == Ticket::after_any_start) continue;
+    (*held)->launch = (*held)->first_launch;
+    (*held)->fresh_starts = fresh_starts;
+  }
 }
 
 void leave_own_launch() {
-  if (!ticket_of_this_machine) ticket_of_this_machine = Handover::from_environment().ticket;
+  take_tickets(Handover::from_environment());
   if (ticket_of_this_machine) ticket_of_this_machine->launch = ticket_of_a_new_launch().launch;
   is_word_void = true;
 }
@@ -179,32 +188,38 @@ fs::path mark_of_refused_work(const JobDir& dir, const std::string& machine) {
   return dir.logs() / (machine + ".needs-word");
 }
 
-void refuse_saved_work(const std::string& resume, const std::string& from_start) {
+void refuse_saved_work(const Doubts& doubts, const std::string& resume,
+                       const std::string& from_start) {
   const Handover handover = Handover::from_environment();
   if (handover.node && handover.node->is_slurms && handover.ticket) {
     storage::try_replace_file(
         mark_of_refused_work(JobDir(handover.node->jobs_dir), handover.node->name),
-        std::to_string(handover.ticket->launch.value), Durable::no);
+        fmt::format("{} {}", handover.ticket->launch.value, doubts.words()), Durable::no);
   }
-  throw BadInput(fmt::format(
-      "the job runs your own code, and a new launch cannot tell whether what that reads has "
-      "changed. The saved work is kept. If nothing has changed: {} --unchanged. To compute it all "
-      "again: {}",
-      resume, from_start));
+  throw BadInput(doubts.refusal(resume, from_start));
 }
 
-void refuse_other_orders(const Record& record, const detail::Plan& plan, const JobDir& dir,
-                         const JobFile& file) {
-  if (is_any_order_allowed() || !has_work_in_other_order(record, own_ticket(plan))) return;
-  std::vector<std::string> names;
-  for (const auto& [name, digest] : plan.orders) names.push_back(name);
-  if (names.empty()) names.emplace_back("a variable of the environment");
-  throw BadInput(fmt::format(
-      "the job may depend on {}, and that is not as it was in the earlier run. The saved "
-      "work is kept. If it cannot change the answer: {}{} --any-order. To compute it all again: {}",
-      fmt::join(names, " and "), resume_command(dir, file),
-      is_said_to_be_unchanged() ? " --unchanged" : "",
-      resume_command(dir, file, /*from_start=*/true)));
+void agree_on_orders(const detail::Plan& plan, const NodeOptions& node, const std::string& job,
+                     const std::string& resume) {
+  if (plan.orders.empty()) return;
+  // The name of the register covers the sets, so that a wrong program misleads no other machine.
+  const std::vector<std::string> sets = orders_of(plan);
+  const std::string name = fmt::format("orders-{:016x}", digest_of(to_bytes(job, sets)));
+  const std::unique_ptr<Registers> registers =
+      storage::open_registers(node.ledger, node.share_with);
+  const Bytes own = to_bytes(digest_of(to_bytes(plan.orders)));
+  std::optional<Bytes> first;
+  wait_for_ledger(
+      [&] {
+        first = registers->read(name);
+        if (first && first->empty()) first = registers->propose(name, own, Durable::yes);
+        return first.has_value();
+      },
+      stop_waiting);
+  if (first->text() == own.text() || is_any_order_allowed()) return;
+  Doubts doubts = Handover::from_environment().resumed ? Doubts::about(plan) : Doubts();
+  doubts.orders = sets;
+  refuse_saved_work(doubts, resume, "start a new job, with a sorted list in place of each set");
 }
 
 void refuse_ledger_of_other_job() {

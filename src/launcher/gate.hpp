@@ -5,24 +5,18 @@
 // may do in a job that is running is decided in protocol/launches.hpp.
 
 #include "job/job_dir.hpp"
+#include "job/words.hpp"
 
 namespace bw {
 
-// `--unchanged` sets it to 1.
-inline constexpr const char* unchanged_variable = "BLOCKWORK_UNCHANGED";
-bool is_said_to_be_unchanged();
-// `--any-order` sets it to 1.
-inline constexpr const char* any_order_variable = "BLOCKWORK_ANY_ORDER";
-bool is_any_order_allowed();
-
-// For `blockwork node` and `resume`, before the program can read anything. Returns nothing if the
-// ledger does not answer.
-std::optional<Ticket> draw_ticket_for(const NodeOptions& node, bool from_start = false);
+// For `blockwork node` and `resume`, before the program can read anything. It fills in the tickets
+// of `handover`, and returns false if the ledger does not answer.
+bool draw_tickets(Handover& handover);
 // For processes that are one launch by construction: local machines, or the steps of Slurm.
 Ticket ticket_of_a_new_launch();
 
 // The ticket of this process, for the job that it has come to. One that has none yet gets it now.
-Ticket own_ticket(const detail::Plan& plan);
+Ticket own_ticket(const detail::Plan& plan, Doubts doubts);
 // A wrapper that starts the program again when it fails hands the same ticket to each. Only the
 // first that calls this is of the ticket's launch.
 void use_ticket(const Handover& handover);
@@ -35,13 +29,15 @@ void join_new_launch(std::uint32_t fresh_starts);
 void leave_own_launch();
 
 // The second leaves the launch's id in that file, by which Slurm's command tells this refusal from
-// others.
+// others, and after it the words that would let the job go on.
 fs::path mark_of_refused_work(const JobDir& dir, const std::string& machine);
-[[noreturn]] void refuse_saved_work(const std::string& resume, const std::string& from_start);
+[[noreturn]] void refuse_saved_work(const Doubts& doubts, const std::string& resume,
+                                    const std::string& from_start);
 [[noreturn]] void refuse_ledger_of_other_job();
-// Throws BadInput if the record's work was made under other Plan::orders. The analyst has changed
-// nothing then, so --unchanged does not cover it.
-void refuse_other_orders(const Record& record, const detail::Plan& plan, const JobDir& dir,
-                         const JobFile& file);
+
+// For separate machines: the first that comes to a job decides its Plan::orders, and this throws
+// BadInput on one that has others. `job` tells the jobs of one ledger apart.
+void agree_on_orders(const detail::Plan& plan, const NodeOptions& node, const std::string& job,
+                     const std::string& resume);
 
 }  // namespace bw

@@ -42,8 +42,9 @@ struct PreparedJob {
   bool may_work_on(const Record& record) const {
     return may_work_for(record.launch, setup.settings.ticket);
   }
-  [[noreturn]] void refuse_saved_work() const {
-    bw::refuse_saved_work(resume_command(), resume_command(/*drops_commit=*/true));
+  Doubts doubts() const { return Doubts::about(setup.plan, file.position.is_named_by_dir); }
+  [[noreturn]] void refuse_saved_work(const Doubts& doubts) const {
+    bw::refuse_saved_work(doubts, resume_command(), resume_command(/*drops_commit=*/true));
   }
 };
 

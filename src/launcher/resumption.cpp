@@ -164,6 +164,13 @@ LaunchFacts facts_of(const PreparedJob& job, const std::optional<Record>& shown,
   return facts;
 }
 
+// Separate machines have compared theirs already; see agree_on_orders().
+Doubts with_other_orders(Doubts doubts, const PreparedJob& job, const LaunchFacts& facts) {
+  if (!job.file.node && facts.record && has_work_in_other_order(*facts.record, facts.ticket))
+    doubts.orders = orders_of(job.setup.plan);
+  return doubts;
+}
+
 void throw_if_refusal(Course course, const PreparedJob& job, const LaunchFacts& facts) {
   const auto gone_back = [&](const std::string& how) {
     return JobFailed(fmt::format("the ledger has gone back: it {} with: {}", how,
@@ -176,7 +183,7 @@ void throw_if_refusal(Course course, const PreparedJob& job, const LaunchFacts& 
     case Course::needs_word:
       // A machine that has missed a --from-start may now ask for another.
       if (job.from_start) write_record_copy(job.dir.last_record(), *facts.record);
-      job.refuse_saved_work();
+      job.refuse_saved_work(with_other_orders(job.doubts(), job, facts));
     case Course::ledger_lacks_seen_save:
       throw gone_back(fmt::format(
           "lacks what version {} had saved; put the right one in its place, or drop that",
@@ -319,7 +326,9 @@ LedgerReading read_earlier_launches(const PreparedJob& job) {
   }
   const Course course = decide_course(facts);
   throw_if_refusal(course, job, facts);
-  if (facts.record) refuse_other_orders(*facts.record, job.setup.plan, job.dir, job.file);
+  if (const Doubts doubts = with_other_orders({}, job, facts);
+      doubts.without_those_answered().any())
+    job.refuse_saved_work(doubts);
   if (!job.from_start) hand_over_stores(job, facts.record);
   if (course == Course::retry) clear_failure(job, ledger);
   return ledger.latest();

@@ -31,7 +31,7 @@ void LedgerView::learn(Record record, Notes notes) {
     return refuse_lost_commit();
   // Its program may have read the very files or settings for whose sake the work was dropped.
   const bool is_of_dropped_launch =
-      !context_.plan.is_closed && record.fresh_starts > context_.settings.ticket.fresh_starts;
+      !context_.plan.is_closed() && record.fresh_starts > context_.settings.ticket.fresh_starts;
   if (is_of_dropped_launch || (record_.view && record.fresh_starts != record_.fresh_starts)) {
     return context_.host.refuse(
         {OutcomeKind::failed,

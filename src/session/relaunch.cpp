@@ -42,7 +42,8 @@ Relaunch::Relaunch(Handover handover)
   handover.from_start = false;
   // The program reads everything again, and the analyst's word does not cover that.
   if (handover.ticket) handover.ticket->launch = ticket_of_a_new_launch().launch;
-  std::erase(environment_, std::string(unchanged_variable) + "=1");
+  handover.ticket_on_word.reset();
+  for (const char* word : words_for_one_launch) std::erase(environment_, std::string(word) + "=1");
   const std::string prefix = std::string(handover_variable) + "=";
   std::erase_if(environment_, [&](const std::string& one) { return one.starts_with(prefix); });
   environment_.push_back(prefix + handover.text());

@@ -71,9 +71,9 @@ void add_status(Status& status, const CoordinatorStatus& coordinator_status, con
   } else if (coordinator_status.awaits_word) {
     status.no_room =
         "the machines that are left were started after the job had begun, and a new launch cannot "
-        "tell whether what your code reads has changed. If nothing has, stop one and resume it "
-        "with "
-        "--unchanged; otherwise stop all, and resume them with --from-start";
+        "tell whether it is the same job, or whether what your code reads has changed. Stop all, "
+        "and resume them with --from-start. Or, if nothing has changed, stop one and resume it "
+        "with --unchanged, and for a job without a name also with --same-jobs";
   }
   status.grace = coordinator_status.grace;
   status.awaits_word = coordinator_status.awaits_word;

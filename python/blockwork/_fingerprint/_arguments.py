@@ -4,6 +4,7 @@ It goes by their signatures, so an argument or a step that is added counts witho
 """
 
 import contextvars
+import dataclasses
 import functools
 import inspect
 import os
@@ -22,15 +23,24 @@ Function = TypeVar("Function", bound=Callable[..., Any])
 Class = TypeVar("Class", bound=type)
 
 # The methods of Job whose arguments change neither the answer nor the saved work.
-NOT_STEPS = {"block_memory", "leave_out_of_fingerprint", "name_steps", "placement_hints", "record_settings", "run",
-             "self_contained", "slide"}
+NOT_STEPS = {"block_memory", "leave_out_of_fingerprint", "name", "name_steps", "placement_hints", "record_settings",
+             "run", "self_contained", "slide"}
 _MAX_COPIED_BYTES = 1 << 20
+
+
+@dataclasses.dataclass
+class Naming:
+    """A call may run several jobs, also through other calls, and each needs a name of its own."""
+
+    name: str = ""
+    finished_jobs: int = 0
 
 
 class PresentCall(NamedTuple):
     describe: Callable[[], tuple]  # for the fingerprint
     rereadable: list[Any]  # the paths that tasks of Dask read
     is_self_contained: bool
+    naming: Naming
     jobs: list[Any]  # their plans are dropped when the call ends
 
 
@@ -96,10 +106,32 @@ def describes_its_steps(job_class: Class) -> Class:
     return job_class
 
 
+def as_name(name: Any) -> str:
+    if not isinstance(name, (str, int, np.integer, os.PathLike)) or name == "":
+        raise BadInput(f"a job's name is a text that is not empty, such as f\"member {{n}}\", and not {name!r}")
+    return os.fsdecode(name) if isinstance(name, os.PathLike) else str(name)
+
+
+def _present_naming() -> Naming:
+    present = _present_call.get([])
+    return present[0].naming if present else Naming()
+
+
+def name_of_next_job() -> str:
+    """Within a `library_call`. It is empty if that has no name."""
+    naming = _present_naming()
+    return f"{naming.name} (job {naming.finished_jobs + 1})" if naming.name and naming.finished_jobs else naming.name
+
+
+def note_finished_job() -> None:
+    _present_naming().finished_jobs += 1
+
+
 def library_call(function: Function) -> Function:
     """For every public function that makes a `LibraryCall`. It adds the keywords that they all have."""
     @functools.wraps(function)
-    def call(*arguments: Any, rereadable: Any = (), self_contained: bool = False, **keywords: Any) -> Any:
+    def call(*arguments: Any, rereadable: Any = (), self_contained: bool = False, name: str | None = None,
+             **keywords: Any) -> Any:
         if not isinstance(self_contained, (bool, np.bool_)):
             raise BadInput(f"`self_contained` must be True or False, and not {self_contained!r}")
         paths = list(rereadable or ()) if isinstance(rereadable, (list, tuple, type(None))) else [rereadable]
@@ -107,7 +139,7 @@ def library_call(function: Function) -> Function:
             raise BadInput(f"`rereadable` takes the path of a file or a folder, or a list of them, not {rereadable!r}")
         jobs: list[Any] = []
         present = [PresentCall(functools.partial(_describe_call, function, arguments, keywords), paths,
-                               bool(self_contained), jobs)]
+                               bool(self_contained), _present_naming() if name is None else Naming(as_name(name)), jobs)]
         outer = _present_call.set(present)
         try:
             return function(*arguments, **keywords)

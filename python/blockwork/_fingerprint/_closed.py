@@ -43,7 +43,7 @@ def _is_known_callable(one: Any) -> bool:
         getattr(one, "__module__", None) or type(one).__module__).partition(".")[0].lstrip("_") in _PACKAGES
 
 
-def _has_only_known_code(digest: Digest) -> bool:
+def has_only_known_code(digest: Digest) -> bool:
     """The digest has also met the function beneath each method and each code object."""
     return not digest.uncompared and all(map(_is_known_callable, filter(callable, digest.others))) and all(
         isinstance(code, (CodeType, MethodType)) or _is_known(code) for code in digest.code)
@@ -77,7 +77,7 @@ def is_covered(source: Any, files: Files) -> bool:
         return False
     if isinstance(translated := files.view_of(source), (Coarsened, Expression, Indexed, Picked, View)):
         (digest := Digest()).of(_functions_of(translated))  # the job's own digest has not looked inside
-        return _has_only_known_code(digest)
+        return has_only_known_code(digest)
     if not hasattr(cells, "dask"):
         return translated is not None or _is_in_memory(cells)
     return translated is not None and all(
@@ -86,4 +86,4 @@ def is_covered(source: Any, files: Files) -> bool:
 
 def are_covered(sources: Iterable[Any], files: Files, digest: Digest) -> bool:
     """`digest` has hashed the sources, and the arguments of the job's steps."""
-    return _has_only_known_code(digest) and all(is_covered(source, files) for source in sources)
+    return has_only_known_code(digest) and all(is_covered(source, files) for source in sources)

@@ -168,6 +168,13 @@ def hash_of_files(files: Iterable[Path]) -> str:
     return digest.hexdigest()
 
 
+def hash_of_extensions() -> str:
+    """Of the analyst's compiled modules, wherever they lie. A digest knows their functions only by name."""
+    return hash_of_files(
+        Path(file) for name, module in sorted(sys.modules.copy().items()) if type(module) is ModuleType
+        and str(file := vars(module).get("__file__", "")).endswith(".so") and is_analysts(name))
+
+
 def _hash_of_sources(place: Path) -> str:
     return hash_of_files(sorted([*place.rglob("*.py"), *place.rglob("*.so")]) if place.is_dir() else [place])
 

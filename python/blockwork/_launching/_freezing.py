@@ -16,10 +16,9 @@ import numpy as np
 
 from .. import _engine
 from .._errors import BadInput
+from .._fingerprint import _orders
 from .._fingerprint._code import imports_of, is_analysts, is_analysts_code, names_in_code
 from .._fingerprint._digest import Digest, _kinds
-from .._fingerprint._orders import InOrder, Orders, in_order
-from .._fingerprint._task_arguments import is_layer
 from .._plans._block import Answer, Merged
 from .._plans._grid import Grid
 from .._reading._datasets import Dataset, Variable
@@ -108,7 +107,6 @@ class Freezer(cloudpickle.Pickler):
         self.opened: list[Any] = []  # what the machines will open again
         self.in_netcdf: list[Any] = []  # xarray's arrays
         self.labelled: list[Any] = []  # its DataArrays and Datasets
-        self.layers: list[Any] = []  # of Dask's graphs
         self.shared = shared
 
     def reducer_override(self, value: Any) -> Any:
@@ -156,8 +154,6 @@ class Freezer(cloudpickle.Pickler):
             self.in_netcdf.append(value)
         if "xarray.DataArray" in kinds or "xarray.Dataset" in kinds:
             self.labelled.append(value)
-        if is_layer(value):
-            self.layers.append(value)
         is_ours = any(str(kind.__module__).partition(".")[0] == "blockwork" for kind in type(value).__mro__)
         if is_ours and (recipe := getattr(value, "__dict__", {}).get("_recipe")):
             is_extended = is_analysts(type(value).__module__) or value is self._job
@@ -178,13 +174,17 @@ class Freezer(cloudpickle.Pickler):
 class FreezerOfCalls(Freezer):
     """The client's. Pickle asks no reducer about a set, a number or a text, and this way costs a call for each."""
 
-    def __init__(self, job: Any, orders: Orders) -> None:
-        self._sets = {id(one): (number, *orders.recipe(one)) for number, (_, one) in enumerate(orders.sets)}
+    def __init__(self, job: Any) -> None:
+        self.sets = _orders.SentSets()
         self._values = SentValues()
         super().__init__(job, SharedObjects())
 
+    def reducer_override(self, value: Any) -> Any:
+        self.sets.pass_over_those_of(value)
+        return super().reducer_override(value)
+
     def persistent_id(self, value: Any) -> Any:
-        return self._values.persistent_id(value) if id(value) not in self._sets else self._sets[id(value)]
+        return self.sets.recipe(value) if _orders.is_set(value) else self._values.persistent_id(value)
 
     def for_thawer(self, imports: list[str]) -> tuple[list[str], list[list[Place]]]:
         """Call it after the last `dump`. `imports` are the modules that the job needs, besides those that it names."""
@@ -203,7 +203,7 @@ class Thawer(pickle.Unpickler):
             return self._values.persistent_load(sent)
         number, *recipe = sent
         if number not in self._sets:
-            self._sets[number] = in_order(*recipe)
+            self._sets[number] = _orders.filled(*recipe)
         return self._sets[number]
 
 
@@ -213,9 +213,6 @@ def frozen(value: Any) -> bytes:
 
 
 class _DigestOfThawed(Digest):
-    def _parts(self, value: Any) -> Iterable[Any]:
-        return super()._parts(set(value) if issubclass(type(value), InOrder) else value)
-
     def _parts_of_code(self, value: Any) -> Iterable[Any]:
         """Cloudpickle keeps the attributes of a class, but not their order, its slots or a metaclass's own."""
         if _dispatches(value):
@@ -228,15 +225,23 @@ class _DigestOfThawed(Digest):
         return [bases, sorted(kept, key=lambda one: one.name)]
 
 
-def _digest_of_thawed(value: Any) -> str:
-    return _DigestOfThawed().of(value)
+def _orders_in(digest: Digest) -> dict[str, str]:
+    """These include the sets of the analyst's modules, which each machine makes afresh."""
+    sets = _orders.sets_among(digest.values_met())
+    return _orders.digests(sets, lambda one: _DigestOfThawed().of(one)) | {"`hash` of a string": _orders.seed()}
+
+
+def refuse_other_orders(orders: Iterable[str]) -> None:
+    if orders := list(orders):
+        raise BadInput(f"the job can see {' and '.join(orders[:3])}, which is another on the pool's machines. Make it "
+                       "a sorted list, or run this job here, with pool=False. Or, if no such order can change the "
+                       "answer, say so with bw.connect(..., any_order=True)")
 
 
 class Fingerprint:
     """Of what may change on the way: each machine imports the analyst's modules, and opens the files, afresh."""
 
-    def __init__(self, freezer: Freezer, left_out: Collection[str], steps: Any, roots: list[Any],
-                 orders: Orders) -> None:
+    def __init__(self, freezer: Freezer, left_out: Collection[str], steps: Any, compares_orders: bool) -> None:
         self._parts, self._left_out = [*freezer.code, *freezer.opened], {*left_out, "open"}
         self._hash = (digest := _DigestOfThawed(self._left_out)).of(self._parts, steps)
         self.imports = sorted({name for code in digest.code if inspect.isfunction(code) and is_analysts_code(code)
@@ -254,12 +259,7 @@ class Fingerprint:
         self._in_queries = _named_in_queries(freezer.code, digest.words())
         refuse_stale_functions(met := digest.values_met() if "numba" in sys.modules else [])
         self._inherited = InheritedOptions(met)
-        self._orders = orders.digests(_digest_of_thawed)
-        self._roots = roots if self._orders else []
-        walked = {id(one) for _, one in orders.sets}
-        self._sets_of_modules = [
-            (module, name, one) for module in (list(sys.modules) if walked else ()) if is_analysts(module)
-            for name, one in getattr(sys.modules[module], "__dict__", {}).items() if id(one) in walked]
+        self._orders = _orders_in(digest) if compares_orders else {}
         self._files = HeldByXarray(freezer.in_netcdf, freezer.labelled)
 
     def _values_met(self, steps: Any) -> list[Any]:
@@ -267,20 +267,17 @@ class Fingerprint:
         return digest.values_met()
 
     def check(self, steps: Any) -> None:
-        """On a machine, which it first gives the imports, names, orders and settings that the client had."""
+        """On a machine, which it first gives the imports, names and settings that the client had."""
         for name in self.imports:
             importlib.import_module(name)
         vars(sys.modules["__main__"]).update(self._names)  # Workers pickle the class of a state by its name.
-        for module, name, one in self._sets_of_modules:
-            if type(fresh := getattr(sys.modules.get(module), name, None)) in (set, frozenset) and fresh == one:
-                setattr(sys.modules[module], name, one)
         _sent_classes.update(self._classes)
         self.generators.take_over()
         self._settings.apply()
         self._code.check()
         self._files.hold()
         self.generators.take_over_hidden(lambda: self._values_met(steps))
-        if _DigestOfThawed(self._left_out).of(self._parts, steps) != self._hash:
+        if (digest := _DigestOfThawed(self._left_out)).of(self._parts, steps) != self._hash:
             raise BadInput("the job is another one on the pool's machines, which import your modules and open your "
                            "files afresh. If you have edited one of those, reload it or open it again. If you have "
                            "set a variable inside a module, pass its value to your function instead. If you have "
@@ -290,10 +287,8 @@ class Fingerprint:
         self._inherited.compile(lambda: self._values_met(steps))
         for function, variables in self._in_queries:
             function.__globals__.update(variables)
-        here = Orders(self._roots, self._left_out).digests(_digest_of_thawed) if self._orders else {}
-        if others := [words for words, digest in self._orders.items() if here.get(words) != digest]:
-            raise BadInput(f"the job can see {' and '.join(others)}, which is another on the pool's machines. Use "
-                           "sorted() and zlib.crc32(), or run this job here, with pool=False")
+        here = _orders_in(digest) if self._orders else {}
+        refuse_other_orders(words for words, order in self._orders.items() if here.get(words) != order)
 
 
 def thaw(unpickler: pickle.Unpickler) -> Any:

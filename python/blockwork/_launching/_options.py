@@ -8,7 +8,6 @@ from typing import Any
 
 from .. import _engine
 from .._errors import BadInput
-from .._fingerprint import _circumstances
 from ._notebook import is_in_notebook
 
 _REPEATED = ("kill", "freeze", "measure")
@@ -56,8 +55,7 @@ def _note_start_directory() -> None:
     main = sys.modules["__main__"]
     script = os.sep + sys.orig_argv[-len(sys.argv)] if len(sys.argv) <= len(sys.orig_argv) else ""
     if script and (getattr(main, "__file__", None) or "").endswith(script):
-        _circumstances.start_directory = main.__file__.removesuffix(script) or os.sep
-        _engine.set_start_directory(os.fsencode(_circumstances.start_directory))
+        _engine.set_start_directory(os.fsencode(main.__file__.removesuffix(script) or os.sep))
 
 
 _note_start_directory()
@@ -79,11 +77,6 @@ def run_options(keywords: Mapping[str, Any]) -> Any:
     # By its full path, the interpreter finds its virtual environment again in `blockwork resume`.
     options.command = [sys.executable, *sys.orig_argv[1:]] if _is_script() else []
     return options
-
-
-def is_dir_named_by_code(options: Any) -> bool:
-    """Then that tells the job from the script's others."""
-    return bool(options.dir != from_command_line().dir)
 
 
 def of_pool(keywords: Mapping[str, Any]) -> Any:

@@ -9,7 +9,7 @@ from typing import Any, Literal, TypeVar
 import numpy as np
 
 from .. import _engine
-from .._fingerprint import _circumstances, _closed, _identity
+from .._fingerprint import _arguments, _closed, _identity, _orders
 from .._launching import _node, _notebook, _options, _recipes
 from .._reading import _input
 from .._workers import _forking, _pickling, _state
@@ -19,11 +19,8 @@ from ._algorithm_steps import AlgorithmSteps
 from .._fingerprint._arguments import describes_its_steps
 from ._block import Answer, Merged, Outbox, PlanContext, RoutedOutbox, takes_block, with_block
 from .._reading._adjacency import Adjacency
-from .._fingerprint._call_site import call_site
-from .._fingerprint._code import is_analysts_code
+from .._fingerprint._code import hash_of_extensions, is_analysts_code
 from .._fingerprint._digest import Digest, as_input, digest_of
-from .._fingerprint._orders import Orders, own_functions
-from .._fingerprint._task_arguments import arguments_in, is_layer
 from .._reading._dimensions import joined_lessons, names_of
 from .._errors import BadInput, warn
 from ._grid import Grid, Neighbors, Windows, neighbors_named
@@ -178,6 +175,14 @@ class Job(StatisticsSteps, OutputSteps, AlgorithmSteps, SlidingSteps):
 
         Machines and resumes that differ in it are refused.
         """
+
+    def name(self, name: str | int) -> None:
+        """Tells this job from all others that the script may make, in any run, as in `job.name(f"member {n}")`.
+
+        A resume finds saved work by the name, and then compares the fingerprint. Without a name, a job that is not
+        closed needs `--same-jobs`. `run` raises BadInput if the script has used the name already.
+        """
+        self._plan.name(_arguments.as_name(name).encode(errors="backslashreplace").decode())
 
     def self_contained(self) -> None:
         """Gives the author's word that the fingerprint and the declared input cover all that decides the answer.
@@ -501,9 +506,11 @@ class Job(StatisticsSteps, OutputSteps, AlgorithmSteps, SlidingSteps):
         job_input = JobInput(self.grid, inputs, reachable, self._loaded, digest, self._left_out, self._is_rereadable)
         rereadable, stamps = job_input.rereadable, job_input.stamps
         loose_values = self._loose_digest(inputs, named, digest, rereadable.paths())
-        is_closed, orders = self._is_closed(inputs, digest), self._orders(digest)
-        if of_own_code := any(map(is_analysts_code, digest.code)) and _circumstances.hash_of_extensions():
-            orders |= self._declare_call_site(run_options, digest)
+        is_closed = self._is_closed(inputs, digest)
+        of_own_code = any(map(is_analysts_code, digest.code)) and hash_of_extensions()
+        seed, orders = self._orders(digest, bool(of_own_code))
+        if self._useful_processes is not None and (name := _arguments.name_of_next_job()):
+            self.name(name)
         self._generators.find(reachable, self.grid.block_count)  # which draws from them
         if not loose_values and not self._is_rereadable and any(stamps):
             loose_values = (values,)  # without the files' versions, so that the engine can tell a restored one
@@ -516,38 +523,24 @@ class Job(StatisticsSteps, OutputSteps, AlgorithmSteps, SlidingSteps):
         with job_input:
             self._last_check.declare(self._plan, self.grid, job_input)
             self._plan.reader_memory(job_input.reader_bytes)
-            # The machines of one launch must agree on the orders. On one host, only a resume compares them.
-            rest = (_identity.hash_of_code(), job_input.identity, self._identity, _node.options() and orders,
-                    of_own_code)
+            # Separate machines must agree on the seed. On one host, only a resume compares it.
+            rest = (_identity.hash_of_code(), job_input.identity, self._identity, _node.options() and seed, of_own_code)
+            orders |= {_orders.SEED: seed} if seed and not _node.options() else {}
             identity = repr((values, stamps, rest))
             loose = loose_values and _engine.LooseIdentity(repr((loose_values, rest)), rereadable)
             return self._launch(run_options, identity, loose, times, rereadable, is_closed, job_input, live, finish,
                                 orders)
 
-    def _orders(self, digest: Digest) -> dict[str, str]:
-        functions = own_functions(digest.code)
-        in_graphs = arguments_in(filter(is_layer, digest.values_met() if functions else ()))
-        orders = Orders([*self._variables.callbacks, *functions, *in_graphs], self._left_out)
-        if _node.shared_name() and _identity.start_of_client is None:
-            orders.refuse_addresses()
-        return orders.digests(digest_of) | ({} if _node.options() else _circumstances.variables_set(digest.words()))
-
-    def _declare_call_site(self, run_options: Any, digest: Digest) -> dict[str, str]:
-        """It may differ without harm, so it is no part of the fingerprint. Returns what is to be compared as the orders
-        are. Separate machines must agree on those, so there the engine compares the call site itself."""
-        node, folder, is_open = _node.options(), _circumstances.entered_folder(), not self._is_self_contained
-        if _identity.start_of_client is not None or not (is_open or node["is_slurms"] if node else run_options.command):
-            return {}
-        lines, turns = call_site(self._left_out, with_arguments=is_open)
-        if node and not is_open:  # Nobody attends a requeue, in which the folder may have a new name.
-            self._plan.call_site(ascii(folder and (lines, turns)))
-            return {}
-        turns |= {"the folder that the script has entered": ascii(folder)} if folder else {}
-        turns |= _circumstances.variables_set(digest.words()) if node else {}
-        self._plan.call_site(ascii((lines, sorted(turns.items()))))
-        if node or _options.is_dir_named_by_code(run_options):
-            return {}
-        return turns | ({"the line that launches it": repr(lines)} if is_open else {})
+    def _orders(self, digest: Digest, has_own_code: bool) -> tuple[str, dict[str, str]]:
+        """The seed of the hashes, and the orders of sets, as far as callbacks may see them. A pool has seen to both."""
+        has_callbacks = any(map(callable, self._variables.callbacks))
+        if _identity.start_of_client is not None or not (has_own_code or has_callbacks):
+            return "", {}
+        sets = _orders.sets_among(digest.values_met())
+        if _node.shared_name():
+            _orders.refuse_addresses(sets)
+        may_make_sets = has_own_code or not _closed.has_only_known_code(digest)
+        return _orders.seed() if may_make_sets else "", _orders.digests(sets, digest_of)
 
     def _is_closed(self, inputs: list[Any], digest: Digest) -> bool:
         """Whether the fingerprint covers all that decides the answer, by proof or on the author's word."""
@@ -627,6 +620,8 @@ class Job(StatisticsSteps, OutputSteps, AlgorithmSteps, SlidingSteps):
             raw = self._plan.run(run_options, identity, rereadable, is_closed, start_worker, deliver,
                                  lambda: meanwhile and background.submit(meanwhile),
                                  bar.show if _notebook.is_in_notebook() else None, loose, orders)
+        if self._useful_processes is not None:
+            _arguments.note_finished_job()
         # What `finish` was given here may have been declared void meanwhile, and computed again.
         if results and results[-1]._result.has_values_of(raw):
             return results[-1]

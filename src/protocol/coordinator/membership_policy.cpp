@@ -13,7 +13,7 @@ bool have_arrivals_ceased(const ClusterSnapshot& cluster) {
 // A closed job puts late machines to work, so a trickle of them need not keep the rest waiting. If
 // it slides they cost it nothing, and the last few are not worth a long wait.
 bool may_start_without_the_rest(const ClusterSnapshot& cluster, Duration waited) {
-  if (!cluster.plan.is_closed) return false;
+  if (!cluster.plan.is_closed()) return false;
   const Settings& settings = cluster.settings;
   const bool has_nearly_all = 10 * cluster.detector.count_heard() >= 9 * settings.machines;
   return waited > settings.timeouts.wait_for_members() ||

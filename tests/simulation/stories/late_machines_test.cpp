@@ -21,6 +21,7 @@ void exchange_once(Job<Tile>& job) {
 Declare closed_job(const std::function<void(Job<Tile>&)>& add_steps) {
   return [=](const JobShape& shape, Mischief& /*mischief*/) {
     Job<Tile> job(RunOptions{}, shape.grid);
+    job.name("closed");
     job.self_contained();
     job.load([](const Block& block) { return Tile{.loud = block.id().value}; }, Rereadable{});
     add_steps(job);
@@ -95,7 +96,8 @@ TEST(LateMachines, ATrickleOfThemDoesNotPutOffTheStart) {
 TEST(LateMachines, AJobThatSlidesDoesNotWaitLongForTheLastFew) {
   const auto declare = [](const JobShape& shape, Mischief& mischief) {
     DeclaredJob job = plain_sliding_job(shape, mischief);
-    job.plan.is_closed = true;
+    job.plan.name = "closed";
+    job.plan.is_self_contained = true;
     return job;
   };
   Scenario scenario = scenario_of({.blocks = {200, 2}, .windows = Windows()}, declare, 19);
