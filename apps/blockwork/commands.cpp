@@ -27,12 +27,21 @@ void add_unchanged_flag(CLI::App& app) {
       "your word that nothing which bears on the answer has changed since the job began");
 }
 
+// Keeps the saved work of jobs that have no name; there is no gain to measure. It is off because a
+// job would get the result of one that the program has skipped (journal/names-of-jobs.md).
+void add_same_jobs_flag(CLI::App& app) {
+  app.add_flag_callback(
+      "--same-jobs", [] { setenv(bw::same_jobs_variable, "1", 1); },
+      "your word that the program makes the same jobs in the same order, and adds none before "
+      "them");
+}
+
 void add_any_order_flag(CLI::App& app) {
   // Keeps saved work that would be refused; there is no gain to measure. It is off because two
   // orders would be mixed in the answer if they do matter (journal/orders-of-sets.md).
   app.add_flag_callback(
       "--any-order", [] { setenv(bw::any_order_variable, "1", 1); },
-      "your word that what a refusal names, such as a set's order, cannot change the answer");
+      "your word that the order of Python's sets cannot change the answer");
 }
 
 void become(const std::string& program, const Words& command) {

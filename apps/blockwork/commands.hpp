@@ -34,6 +34,7 @@ int secret(const Words& words);
 Words parse_up_to_program(CLI::App& app, const Words& words);
 
 void add_unchanged_flag(CLI::App& app);
+void add_same_jobs_flag(CLI::App& app);
 void add_any_order_flag(CLI::App& app);
 
 // Replaces this process with the program, by exec.

@@ -155,6 +155,7 @@ int resume(const Words& words) {
   // all saved work is lost. Give it when a pause or a refusal says to (journal/operators.md).
   app.add_flag("--from-start", handover.from_start, "drop the commit and load the input again");
   add_unchanged_flag(app);
+  add_same_jobs_flag(app);
   add_any_order_flag(app);
   parse(app, words);
 
@@ -178,8 +179,7 @@ int resume(const Words& words) {
   }
   refuse_if_running(
       bw::JobDir(job.first_node ? bw::fs::path(handover.node->dir) : bw::program_dir_of(dir, job)));
-  if (handover.node && !handover.node->name.empty())
-    handover.ticket = bw::draw_ticket_for(*handover.node, handover.from_start);
+  if (handover.node && !handover.node->name.empty()) bw::draw_tickets(handover);
   setenv(bw::hash_seed_variable, job.hash_seed.c_str(), /*replace=*/1);
   become_job(handover, job.executable, job.command);
 }

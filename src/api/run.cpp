@@ -12,6 +12,7 @@
 
 #include "check/check.hpp"
 #include "job/failed_start.hpp"
+#include "job/job_names.hpp"
 #include "job/printed_text.hpp"
 #include "job/program_dir.hpp"
 #include "job/stop_signals.hpp"
@@ -174,11 +175,18 @@ void leave_to_pool_if_asked(const detail::Plan& plan, const RunOptions& options)
   static std::atomic<bool> has_launched = false;
   const bool is_first = !has_launched.exchange(true);
   const bool is_client = detail::is_for_pool(options);
-  if (!plan.is_closed && (is_client || Handover::from_environment().pool)) {
+  const bool uses_pool = is_client || Handover::from_environment().pool;
+  if (uses_pool && !plan.is_self_contained) {
     throw BadInput(
         "this job runs code that its fingerprint may not cover, and a pool's machines do not see "
         "what was set in this process. If it takes nothing from elsewhere, say so with "
-        "job.self_contained(), or self_contained=True in a call of the library");
+        "job.self_contained(), or self_contained=True in a call of the library" +
+        std::string(plan.lacks_name() ? ". A job in C++ also needs job.name(...)" : ""));
+  }
+  if (uses_pool && plan.lacks_name()) {
+    throw BadInput(
+        "a machine that joins a pool runs the program anew, and finds each job by its name: give "
+        "this one job.name(...)");
   }
   if (!is_client) return;
   if (!is_first || options.command.empty()) {
@@ -236,6 +244,7 @@ Result detail::launch(const Plan& plan, const RunOptions& options, const Finish&
     check_outputs(plan, options);
     return second(plan, options, finish).value_or(Result());
   }
+  NameInUse name(plan.name, options);
   std::optional<Result> result;
   try {
     if (options.check) {
@@ -253,6 +262,7 @@ Result detail::launch(const Plan& plan, const RunOptions& options, const Finish&
     if (options.json) print_failure(error.what());
     throw;
   }
+  name.keep();
   if (!result) std::exit(0);  // what follows run() is for the one machine that has the result
   return std::move(*result);
 }

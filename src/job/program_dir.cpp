@@ -12,6 +12,7 @@
 
 #include "job/earlier_jobs.hpp"
 #include "job/stop_signals.hpp"
+#include "job/words.hpp"
 #include "storage/permissions.hpp"
 
 namespace bw {
@@ -68,27 +69,30 @@ class ProgramDir {
     return *dir;
   }
 
-  JobPlace begin(const RunOptions& options, const JobPosition& launched) {
+  JobPlace begin(const RunOptions& options, const JobPosition& launched, bool lacks_name) {
     const std::lock_guard lock(mutex_);
     look_back(options);
     if (StopSignals::count() > 0) stop();
     if (getpid() != process_) earlier_.expect_other_jobs();  // A child keeps no finished job.
     JobPlace place{.position = earlier_.position_of(launched)};
     place.position.named_dir = named_dir_of(options);
-    if (const EarlierJobs::Job* earlier = find(place.position)) {
+    const std::string named_dir = place.position.named_dir;
+    if (const EarlierJobs::Job* earlier = find(place.position, lacks_name)) {
       earlier_.take(*earlier, place.position);
       place.dir = earlier->dir;
       place.position = earlier->file.position;
       place.position.identity = launched.identity;
-      place.position.call_site = launched.call_site;
+      place.position.name = launched.name;
       place.resumed = true;
       place.is_new = options.is_library_call && options.dir.empty();
     } else {
       choose_dir(options, place);
-      earlier_.pass();
+      earlier_.pass(place.position);
     }
+    place.position.is_named_by_dir = is_named_by(named_dir, place);
     taken_.insert(place.dir);
     if (place.resumed) decide_from_start(place);
+    if (place.resumed || launched.name != Hash()) mark_others_from_start(place);
     if (!dir_) adopt(place);
     if (dir_ && place.dir != dir_->path()) {
       place.position.program_dir =
@@ -183,16 +187,26 @@ class ProgramDir {
     return handover_.resumed && !taken_.contains(dir) && JobDir(dir).holds_job();
   }
 
+  // A directory is a name only while no other job has had it, in this run or an earlier one.
+  bool is_named_by(const std::string& named_dir, const JobPlace& place) const {
+    if (named_dir.empty() || taken_.contains(named_dir)) return false;
+    if (!place.resumed) return true;
+    const JobPosition earlier = JobDir(place.dir).read().position;
+    return earlier.is_named_by_dir && earlier.named_dir == named_dir;
+  }
+
   // A directory that the code names may have been moved, or may have a new name in each run.
-  const EarlierJobs::Job* find(const JobPosition& position) {
+  const EarlierJobs::Job* find(const JobPosition& position, bool lacks_name) const {
     if (position.named_dir.empty()) return earlier_.find(position);
     if (const EarlierJobs::Job* given = earlier_.in(handover_.resume_dir)) {
       const JobPosition& earlier = given->file.position;
       const bool stands_here = !earlier.named_dir.empty() && earlier.serial == position.serial &&
-                               earlier.ordinal == position.ordinal &&
-                               earlier.call_site == position.call_site;
+                               earlier.ordinal == position.ordinal && earlier.name == position.name;
+      // The program may have skipped a finished job, and named another directory for the next.
+      const bool may_be_next = lacks_name && !are_jobs_said_to_be_the_same() &&
+                               storage::status_of(JobDir(given->dir).last_delivery());
       if (earlier.named_dir == position.named_dir ||
-          (stands_here && !can_resume(position.named_dir)))
+          (stands_here && !may_be_next && !can_resume(position.named_dir)))
         return given;
     }
     return earlier_.in(position.named_dir);
@@ -233,11 +247,14 @@ class ProgramDir {
     }
   }
 
-  // The first job to start again has the others marked, so that they do so even after another stop.
-  void decide_from_start(JobPlace& place) {
+  void decide_from_start(JobPlace& place) const {
     const bool is_marked = JobDir(place.dir).is_marked_from_start();
     place.from_start = is_marked || handover_.from_start;
     place.may_differ = is_marked || (handover_.from_start && has_started_again_);
+  }
+
+  // The first job to start again has the others marked, so that they do so even after another stop.
+  void mark_others_from_start(JobPlace& place) {
     if (!handover_.from_start || std::exchange(has_started_again_, true)) return;
     for (const EarlierJobs::Job* job : earlier_.still_to_come()) {
       place.others_from_start.push_back(job->dir);
@@ -398,11 +415,11 @@ std::string resume_command(const JobDir& dir, const JobFile& file, bool from_sta
   return command_on(from_start ? "resume --from-start" : "resume", named);
 }
 
-JobPlace Turn::begin(const RunOptions& options, const JobPosition& launched) {
+JobPlace Turn::begin(const RunOptions& options, const JobPosition& launched, bool lacks_name) {
   stands_alone_ = options.command.empty();
   is_library_call_ = options.is_library_call;
   place_ = stands_alone_ ? JobPlace{.dir = dir_by_options(options), .is_new = options.dir.empty()}
-                         : ProgramDir::of_this_process().begin(options, launched);
+                         : ProgramDir::of_this_process().begin(options, launched, lacks_name);
   if (place_->is_new) held_ = HeldFolder::own(place_->dir);
   return *place_;
 }

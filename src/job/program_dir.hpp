@@ -42,9 +42,9 @@ class Turn {
   Turn(const Turn&) = delete;
   ~Turn();
 
-  // Chooses the directory for a job, given its serial, identity and call site. Throws BadInput, or
+  // Chooses the directory for a job, given its serial, identity and name. Throws BadInput, or
   // JobFailed if the program has been asked to stop.
-  JobPlace begin(const RunOptions& options, const JobPosition& launched);
+  JobPlace begin(const RunOptions& options, const JobPosition& launched, bool lacks_name);
   void finish() { is_done_ = true; }
 
  private:

@@ -13,8 +13,8 @@
 #include "objects/client.hpp"
 #include "protocol/publishing/onlooker.hpp"
 #include "runtime/fingerprint.hpp"
-#include "session/call_sites.hpp"
 #include "session/finished_outputs.hpp"
+#include "session/stand_ins.hpp"
 #include "storage/ledger/registers.hpp"
 #include "storage/permissions.hpp"
 
@@ -83,16 +83,18 @@ void JobSequence::come_to(Hash identity, const detail::Plan& plan) {
   if (job_ == 0 && node_.first.ticket) use_ticket(node_.first);  // although this job may be closed
   if (job_ == 0 && dir_.has_continued(1)) check_run_of(1);       // the program may skip that job
   const int serial = static_cast<int>(plan.serial);
-  jobs_not_made_ += jobs_skipped_before(node_, job_, identity, serial + jobs_not_made_, plan);
   note_place_of_stand_in(node_, job_, identity, serial + jobs_not_made_, plan);
   const int last = job_;
   find_job(identity, serial + jobs_not_made_, plan.stands_in);
   leave_if_overtaken(reused_.by_skipped_job(last, job_));
   for (int job = last + 1; job < job_; ++job) jobs_skipped_.push_back(job);
-  check_call_site(node_, job_, identity, plan);
+  if (!plan.orders.empty()) {
+    agree_on_orders(plan, node_.options(), fmt::format("{} {}", dir_.start(), job_),
+                    node_.resume_command());
+  }
   note_call(node_, job_, plan);
   come_to_job(job_ <= node_.first.finished_jobs);
-  if (!plan.is_closed) plan_to_check_ = &plan;
+  if (!plan.is_closed()) plan_to_check_ = &plan;
 }
 
 std::optional<Bytes> JobSequence::take_turn(Hash identity, const Outputs& outputs,
@@ -144,7 +146,7 @@ std::optional<Bytes> JobSequence::take_turn(Hash identity, const Outputs& output
 // Its result may be gone, or may never have been saved, but nothing is taken from that.
 Hash JobSequence::identity_in_place_of(Hash own, const detail::Plan& plan) {
   if (!dir_.has_result(job_) && dir_.has_begun() && job_ <= node_.jobs_begun_before) {
-    const bool was_real = has_noted_call(node_, job_, plan);
+    const bool was_real = dir_.has_call(job_, plan.call);
     const std::optional<Record> record =
         was_real || node_.first.resumed ? node_.read_ledger(job_).record : std::nullopt;
     if (record && record->is_done() && was_real) await_holders(*record);
@@ -412,9 +414,10 @@ void JobSequence::check_run_of(int job) {
 // For a saved result that this machine is about to use.
 void JobSequence::pass_gate() {
   if (plan_to_check_ == nullptr) return;
-  const Ticket ticket = own_ticket(*plan_to_check_);
+  const Doubts doubts = Doubts::about(*plan_to_check_);
+  const Ticket ticket = own_ticket(*plan_to_check_, doubts);
   if (!ticket.is_trusted && node_.result_of(job_).launch != ticket.launch)
-    refuse_saved_work(node_.resume_command(), node_.resume_command(/*from_start=*/true));
+    refuse_saved_work(doubts, node_.resume_command(), node_.resume_command(/*from_start=*/true));
   plan_to_check_ = nullptr;
 }
 

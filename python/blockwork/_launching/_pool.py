@@ -12,9 +12,7 @@ from typing import Any, TypeVar
 
 from .. import _engine
 from .._errors import BadInput, JobFailed
-from .._fingerprint import _identity
-from .._fingerprint._orders import Orders, own_functions
-from .._fingerprint._task_arguments import arguments_in
+from .._fingerprint import _identity, _orders
 from .._reading import _arrays_ahead
 from . import _notebook, _options
 
@@ -22,6 +20,8 @@ Function = TypeVar("Function", bound=Callable[..., Any])
 
 PRELOADED = ("blockwork", "cloudpickle", "numpy", "pandas", "xarray", "dask.array", "netCDF4", "zarr")
 _SERVER = "import sys; sys.path[:] = sys.argv[1:]; from blockwork._launching._server import serve; serve()"
+
+_in_any_order: set[str] = set()  # the pools for which `connect` has been given that word
 
 
 class Pool:
@@ -48,6 +48,7 @@ class Pool:
 
     def close(self) -> None:
         """Later jobs run on this host again. The pool itself goes on."""
+        _in_any_order.discard(self.dir)
         if _options.defaults.get("pool") == self.dir:
             del _options.defaults["pool"]
 
@@ -65,7 +66,7 @@ class Pool:
         return f"<blockwork.Pool in {self.dir}: {machines} machines, {machines * workers} workers>"
 
 
-def connect(dir: str | os.PathLike) -> Pool:
+def connect(dir: str | os.PathLike, any_order: bool = False) -> Pool:
     """Runs all later jobs of this process on a pool, as `pool=dir` does for one. `pool=False` keeps one here.
 
     The census and the library's calls are sent as their arguments. A function of your own is sent only
@@ -73,6 +74,8 @@ def connect(dir: str | os.PathLike) -> Pool:
 
     Args:
         dir: the directory that `blockwork pool --dir` was given.
+        any_order: your word that no answer depends on the order of a set, or on `hash` of a string. Your own code
+            needs that, unless Python was started with PYTHONHASHSEED, which the machines then take over.
 
     Returns:
         The pool. Raises BadInput if none is running there.
@@ -80,8 +83,11 @@ def connect(dir: str | os.PathLike) -> Pool:
     Example:
         >>> pool = connect("~/pool")  # doctest: +SKIP
     """
+    if any_order not in (True, False):
+        raise BadInput(f"`any_order` must be True or False, and not {any_order!r}")
     path = _identity.absolute(dir)
     _engine.size_of_pool(path)
+    (_in_any_order.add if any_order else _in_any_order.discard)(path)
     _options.defaults["pool"] = path
     return Pool(path)
 
@@ -107,23 +113,35 @@ def _with_task(freezer: Any, task: Any) -> Any:
     return freezer
 
 
-def _payload(task: Any, job: Any, is_self_contained: bool) -> tuple[bytes, Any]:
-    """Also returns the generators that the job may draw from."""
-    from ._freezing import Fingerprint, FreezerOfCalls  # cloudpickle is imported only when it is needed
+def _allows_any_order(pool: str) -> bool:
+    return _identity.absolute(pool) in _in_any_order or _orders.is_any_order_allowed()
 
-    left_out = job._left_out if job else ()
-    orders = Orders(roots := [task, job and job._variables.callbacks], left_out)
-    freezer = _with_task(FreezerOfCalls(job, orders), task)
-    if functions := own_functions(freezer.code):
-        first, orders = orders, Orders(roots := [*roots, *functions, *arguments_in(freezer.layers)], left_out)
-        if orders.digests(repr) != first.digests(repr):
-            freezer = _with_task(FreezerOfCalls(job, orders), task)
-    if freezer.code and not is_self_contained:
-        raise BadInput(f"`{freezer.code[0].__name__}` is your own code, and a pool's machines do not see what this "
-                       "process has set in a package or in its environment. If the job takes nothing from there, say "
-                       f"so with {'self_contained=True' if job is None else 'job.self_contained()'}")
+
+def _refuse_without_words(code: Any, job: Any, is_self_contained: bool, is_any_order: bool) -> None:
+    needs = []
+    if not is_self_contained:
+        needs.append("a pool's machines do not see what this process has set in a package or in its environment. If "
+                     "the job takes nothing from there, say so with "
+                     + ("self_contained=True" if job is None else "job.self_contained()"))
+    if not is_any_order and not _orders.can_pass_seed_on():
+        needs.append("a set of strings has another order on a pool's machines. Start Python with PYTHONHASHSEED=0, "
+                     "which they take over. Or, if no answer depends on such an order, say so with "
+                     "bw.connect(..., any_order=True)")
+    if needs:
+        raise BadInput(f"`{code.__name__}` is your own code, and {'. Also, '.join(needs)}")
+
+
+def _payload(task: Any, job: Any, is_self_contained: bool, is_any_order: bool) -> tuple[bytes, Any]:
+    """Also returns the generators that the job may draw from."""
+    from ._freezing import Fingerprint, FreezerOfCalls, refuse_other_orders  # cloudpickle is imported only when needed
+
+    freezer = _with_task(FreezerOfCalls(job), task)
+    if freezer.code:
+        _refuse_without_words(freezer.code[0], job, is_self_contained, is_any_order)
+    if compares_orders := bool(freezer.code) and not is_any_order:
+        refuse_other_orders(map(_orders.words_for, freezer.sets.reordered))
     steps = job and (job._calls, job._identity)
-    freezer.dump(fingerprint := Fingerprint(freezer, left_out, steps, roots, orders))
+    freezer.dump(fingerprint := Fingerprint(freezer, job._left_out if job else (), steps, compares_orders))
     head = " ".join(sys.modules.keys() & PRELOADED).encode() + b"\n" + pickle.dumps((
         _search_path(), os.getcwd(), sys.argv if _options._is_script() else [""],
         time.time() - _identity.age_of_process_seconds(), freezer.for_thawer(fingerprint.imports)))
@@ -136,7 +154,7 @@ def send(options: Any, task: Callable[[Callable[[Any], None]], Any], is_self_con
 
     Before it runs a job, the task calls `check` with the description of the steps of `job`, or with None.
     """
-    payload, generators = _payload(task, job, is_self_contained)
+    payload, generators = _payload(task, job, is_self_contained, _allows_any_order(options.pool))
     server = [sys.executable, "-c", _SERVER, *_search_path()]
     with _notebook.ProgressBar() as bar:
         status, out, err, result = _engine.run_on_pool(options, server, _key_of_server(), payload,
