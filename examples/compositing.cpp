@@ -73,6 +73,7 @@ void write_png(const std::string& path, const std::vector<Pixel>& image) {
 
 int main(int argc, char** argv) {
   bw::Job<Layer> job(argc, argv, {.blocks = layers});
+  job.name("compositing");
   job.load([](const bw::Block& block) { return Layer{1.F * block.id().value / layers}; },
            bw::Rereadable{});
   // Without the hint, the library splits the images wherever it expects that to be faster.

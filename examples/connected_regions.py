@@ -56,6 +56,7 @@ def sizes_in(tile):
 
 
 job = bw.Job(cells=CELLS, blocks=(6, 8))
+job.name("connected regions")
 job.load(label, rereadable=True)
 job.exchange_until_quiet(job.grid.adjacent("faces"), tell, learn)
 sizes = job.merge(sizes_in, iadd)

@@ -44,6 +44,7 @@ def binned_in(block):
 
 
 job = bw.Job.like(ocean.sst, blocks={"time": 3, "y": 2, "x": 3})
+job.name("eddy composites")
 job.load(binned_in, rereadable=[ids, ocean.sst])
 totals = job.merge(lambda bins: bins, np.add)
 sums, counts = job.run().get(totals)

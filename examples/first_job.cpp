@@ -8,6 +8,7 @@ struct Tile {
 
 int main(int argc, char** argv) {
   bw::Job<Tile> job(argc, argv, {.cells = 4096, .blocks = 16, .ghost = 1, .periodic = {true}});
+  job.name("first job");
   job.load([](const bw::Block& b) { return Tile{bw::Array(b.ghost_bounds(), b.id().value * 1.)}; });
   job.repeat(20, [&] {
     job.swap_ghosts(&Tile::heat);

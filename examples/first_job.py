@@ -6,6 +6,7 @@ import blockwork as bw
 heat = np.random.default_rng(1).random(4096)
 
 job = bw.Job(cells=4096, blocks=16, ghost=1, periodic=[True])
+job.name("first job")
 job.load(heat)  # each block's state is its own cells, and a ghost cell on either side
 
 with job.repeat(20):

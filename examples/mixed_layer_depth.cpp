@@ -59,6 +59,7 @@ std::vector<double> analyse(const std::string& path, const bw::RunOptions& optio
   top.upper[0] = 1;
 
   bw::Job<Tile> job(options, bw::grid_like(temp.slice(top), options.resources()));
+  job.name("mixed layer depth");
   job.load([=](const bw::Block& block) { return mixed_layer_of(temp, levels, block.bounds()); },
            data.rereadable());
   bw::FieldOutput output(output_path, job.decomposition(), {"", "lat", "lon"});
@@ -88,6 +89,7 @@ std::vector<double> evenly_spaced(std::int64_t count, double first, double step)
 void write_ocean(const std::string& path) {
   const std::vector<double> levels = evenly_spaced(48, 0, 5);
   bw::Job<bw::Array<float>> job({.processes = 2}, {.cells = {48, 240, 640}, .blocks = {1, 4, 4}});
+  job.name("test data");
   const auto make = [=](const bw::Block& block) {
     bw::Array<float> temp(block.bounds());
     const auto [lower, upper] = block.bounds();

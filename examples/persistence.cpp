@@ -172,6 +172,7 @@ Diagram diagram_by_gudhi() {
 
 int main(int argc, char** argv) {
   bw::Job<Tile> job(argc, argv, {.cells = {rows, columns}, .blocks = {8, 8}, .ghost = 1});
+  job.name("persistence");
   job.order(bw::morton_order(job.decomposition()));  // runs of blocks are squares, with short edges
   job.load(load, bw::Rereadable{});
   job.swap_ghosts(&Tile::height);

@@ -32,6 +32,7 @@ int main(int argc, char** argv) try {
   };
   job.load(count_in, data.rereadable());
   const auto total = job.merge([](std::int64_t count) { return count; }, std::plus());
+  job.name("fast cells");
   job.self_contained();
   job.run([&](bw::Result& result) { result.notes["fast_cells"] = result.get(total); });
 } catch (...) {

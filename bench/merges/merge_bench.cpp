@@ -196,6 +196,7 @@ int run(const bw::RunOptions& run_options) {
   });
   const auto times = job.merge([](State& state) { return state.times; },
                                [](Times first, const Times&) { return first; });
+  job.name("merge bench");
   job.self_contained();
   job.try_run([&](bw::Result& result) { print(options, result, result.get(times)); });
   return 0;

@@ -392,6 +392,7 @@ void run(int argc, char** argv) {
     return offer("hand-in")(cell, block);
   });
   bw::detail::plan_of(job).gather_reads_merges = false;  // so that it overlaps with the last merge
+  job.name("audit job");
   job.self_contained();
   job.run([&](bw::Result& result) {
     result.notes["answer"] = json(result.get(last));

@@ -42,6 +42,7 @@ int main(int argc, char** argv) try {
         return total;
       },
       std::plus());
+  job.name("dataset job");
   job.self_contained();
   job.run([&](bw::Result& result) {
     result.notes["sum"] = static_cast<std::int64_t>(result.get(sum));

@@ -27,6 +27,7 @@ int main(int argc, char** argv) {
   };
   bw::Merged<Words> merged;
   job.repeat(2, [&] { merged = job.merge(value_of, then); });
+  job.name("funnel job");
   job.self_contained();
   job.run([&](bw::Result& result) {
     const Words& words = result.get(merged);

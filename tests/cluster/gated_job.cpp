@@ -42,6 +42,7 @@ int main(int argc, char** argv) {
                                  earlier.heard += later.heard;
                                });
   const std::vector<std::string> arguments = job.options().arguments;
+  job.name("gated job");
   if (arguments.size() != 2) job.self_contained();
   job.run([&](bw::Result& result) {
     const std::int64_t iterations = result.get(total).iterations / blocks;

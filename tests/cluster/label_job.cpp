@@ -66,6 +66,7 @@ int main(int argc, char** argv) {
         [=](Tile& tile) { return digest_of(regions.take(tile.by_components), std::identity()); },
         add);
   }
+  job.name("label job");
   job.self_contained();
   job.run([&](bw::Result& result) {
     const Digest digest = result.get(first);

@@ -87,6 +87,7 @@ int main(int argc, char** argv) {
   });
   bw::detail::plan_of(job).gather_reads_merges = false;  // so that it overlaps with the last merge
 
+  job.name("merge job");
   job.self_contained();
   job.run([&](bw::Result& result) {
     result.notes["sums"] = bits_of({result.get(sum), result.get(total)});

@@ -120,6 +120,7 @@ int main(int argc, char** argv) try {
                [&] { job.write_field(field, cells_of); });
   });
   const auto sum = job.merge([](Tile& tile) { return tile.sum_of_rolls; }, std::plus());
+  job.name("output job");
   job.self_contained();
   job.run([&](bw::Result& result) {
     if (std::filesystem::exists(words[0] + ".die")) std::raise(SIGKILL);

@@ -130,6 +130,7 @@ void run(const bw::RunOptions& options) {
         });
   });
   const auto all = job.merge([](Word& word) { return std::to_string(word) + ";"; }, std::plus());
+  job.name("probe job");
   job.self_contained();
   job.run([&](bw::Result& result) {
     if (std::filesystem::remove(input + ".stall")) std::raise(SIGSTOP);

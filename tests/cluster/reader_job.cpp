@@ -27,6 +27,7 @@ int main(int argc, char** argv) {
     return wrong;
   });
   const auto wrong = job.merge([](int count) { return count; }, std::plus());
+  job.name("reader job");
   job.self_contained();
   job.run([&](bw::Result& result) { result.notes["wrong"] = std::int64_t{result.get(wrong)}; });
 }

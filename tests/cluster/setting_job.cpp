@@ -98,6 +98,7 @@ int main(int argc, char** argv) {
         all.merge(more);
         return all;
       });
+  job.name("setting job");
   if (!job.options().arguments.empty()) job.self_contained();
   job.run([&](bw::Result& result) {
     std::string all;

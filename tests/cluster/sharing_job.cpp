@@ -105,6 +105,7 @@ int main(int argc, char** argv) try {
     });
   }
   const auto sum = job.merge([](std::int64_t own) { return own; }, std::plus());
+  job.name("sharing job");
   job.self_contained();
   job.run([&](bw::Result& result) { result.notes["sum"] = result.get(sum); });
 } catch (...) {

@@ -62,6 +62,7 @@ int main(int argc, char** argv) try {
                               .ghost = {0, 0, 1},
                               .periodic = {false, false, true},
                               .windows = {{.axis = 0, .blocks = number(2)}}});
+  job.name("sliding job");
   job.self_contained();
   bw::FieldOutput field("field.nc", job.decomposition(), {"t", "y", "x"});
   field.variable<float>("slope");

@@ -48,6 +48,7 @@ int main(int argc, char** argv) {
   const auto sum = job.merge(
       [](State& state) { return std::accumulate(state.begin(), state.end(), std::uint64_t{0}); },
       std::plus());
+  job.name("spilling job");
   job.self_contained();
   job.run([&](bw::Result& result) { result.notes["sum"] = std::to_string(result.get(sum)); });
 }

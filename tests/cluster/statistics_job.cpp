@@ -47,6 +47,7 @@ int main(int argc, char** argv) {
   const auto median = bw::quantile(job, sst, {0.5});
   const auto counts = bw::histogram(job, sst, 4);
   const auto highest = bw::top(job, sst, 1);
+  job.name("statistics job");
   job.self_contained();
   job.run([&](bw::Result& result) {
     result.notes["median"] = result.get(median).values().at(0);

@@ -1,4 +1,4 @@
-"""A program in C++ whose jobs all have one fingerprint, stopped in its second and resumed."""
+"""A program in C++ whose jobs differ only in what they capture, stopped in its second and resumed."""
 
 import json
 import re
@@ -9,6 +9,15 @@ import pytest
 from harness import BLOCKWORK, blockwork, wait_until, words
 
 SWEEP = BLOCKWORK.parent / "sweep_job"
+
+
+@pytest.fixture(autouse=True)
+def told_apart(request, monkeypatch):
+    """By their names, unless a test asks for the word."""
+    monkeypatch.setenv(getattr(request, "param", "NAMED"), "1")
+
+
+BOTH_WAYS = pytest.mark.parametrize("told_apart", ["NAMED", "BLOCKWORK_SAME_JOBS"], indirect=True)
 
 
 def stop_and_take_advice(jobs, launchers):
@@ -25,12 +34,17 @@ def check_answers(jobs, resumes):
     assert [(jobs.folder / f"gain-{gain}").read_text() for gain in (1, 2, 3)] == ["1", "2 resumed", "3"]
 
 
-@pytest.mark.parametrize("arguments", ["", "skip", "skip --dir job-1"])
-def test_the_commit_goes_to_its_own_job_although_the_program_passes_over_others(jobs, arguments):
+def in_second_job(jobs, arguments):
     first = jobs.spawn(words(SWEEP, arguments, "--machines 2 --processes 1 --commit 5"), jobs.folder)
     first.dir, = wait_until(lambda: list(jobs.folder.glob("*/job-2")), lambda: first.stderr)
     first.wait_for_commit(10)
-    check_answers(jobs, stop_and_take_advice(jobs, [first]))
+    return [first]
+
+
+@BOTH_WAYS
+@pytest.mark.parametrize("arguments", ["", "skip", "skip --dir job-1"])
+def test_the_commit_goes_to_its_own_job_although_the_program_passes_over_others(jobs, arguments):
+    check_answers(jobs, stop_and_take_advice(jobs, in_second_job(jobs, arguments)))
 
 
 def nodes_in_second_job(jobs, arguments):
@@ -43,16 +57,35 @@ def nodes_in_second_job(jobs, arguments):
     return nodes
 
 
+@BOTH_WAYS
 @pytest.mark.parametrize("arguments", ["", "skip"])
 def test_the_command_that_nodes_print_resumes_all_their_jobs(jobs, arguments):
     check_answers(jobs, stop_and_take_advice(jobs, nodes_in_second_job(jobs, arguments)))
 
 
+@pytest.mark.parametrize("start", [in_second_job, nodes_in_second_job])
+def test_a_name_finds_its_commit_although_an_earlier_job_is_not_even_made(jobs, start):
+    check_answers(jobs, stop_and_take_advice(jobs, start(jobs, "unmade")))
+
+
+@pytest.mark.parametrize("start", [in_second_job, nodes_in_second_job])
+def test_without_names_that_is_refused_although_the_jobs_are_self_contained(jobs, start, monkeypatch):
+    monkeypatch.delenv("NAMED")
+    refusals = stop_and_take_advice(jobs, start(jobs, "unmade"))
+    for refused in refusals:
+        assert refused.wait() == 2 and re.search("no name.*--from-start.* --same-jobs", refused.stderr), refused.stderr
+        assert "--unchanged" not in refused.stderr and not (jobs.folder / "gain-2").exists()
+    again = [jobs.spawn([*refused.process.args, "--from-start"], jobs.folder) for refused in refusals]
+    assert {one.wait() for one in again} == {0}, again[0].stderr
+    assert [(jobs.folder / f"gain-{gain}").read_text() for gain in (1, 2, 3)] == ["1", "2", "3"]
+
+
+@BOTH_WAYS
 def test_a_job_that_nodes_skip_unfinished_gives_its_commit_to_no_other(jobs):
     nodes = nodes_in_second_job(jobs, "skip")
     (jobs.folder / "gain-2").touch()
     for refused in stop_and_take_advice(jobs, nodes):
-        assert refused.wait() == 2 and "has skipped job 2" in refused.stderr, refused.stderr
+        assert refused.wait() == 2 and re.search("has skipped job 2|another program", refused.stderr), refused.stderr
     (jobs.folder / "gain-2").unlink()
     check_answers(jobs, [jobs.spawn([BLOCKWORK, "resume", name], jobs.folder) for name in "ab"])
 

@@ -33,6 +33,12 @@ def unseeded():
     np.random.set_bit_generator(np.random.MT19937())
 
 
+@pytest.fixture(autouse=True)
+def in_any_order(monkeypatch):
+    """Pytest's own process may have no seed, so its calls on a pool have that word. Those of scripts do not."""
+    monkeypatch.setattr("blockwork._launching._pool._allows_any_order", lambda pool: True)
+
+
 @pytest.fixture
 def run(tmp_path):
     """Runs a job from this process, as a notebook does; by default on two machines."""

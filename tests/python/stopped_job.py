@@ -38,7 +38,7 @@ class Stopped:
 
     def __init__(self, folder, definitions, world={}):
         self.folder = folder
-        self._environment = os.environ | {"PYTHONPATH": str(folder / "site-packages"), "PYTHONHASHSEED": "random",
+        self._environment = os.environ | {"PYTHONPATH": str(folder / "site-packages"),
                                           "PYTHONDONTWRITEBYTECODE": "1", "BLOCKWORK": str(BLOCKWORK)}
         self.change({"job.py": JOB.format(definitions), "setting.json": "1"} | world)
         done = subprocess.run([sys.executable, "job.py"], cwd=folder, env=self._environment, capture_output=True,
