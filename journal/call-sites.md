@@ -1,6 +1,6 @@
 # Telling equal jobs apart by their call sites
 
-9 January 2027.
+9 January 2027. [Names](names-of-jobs.md) have replaced this, and its code is gone.
 
 ## The problem, and how we knew
 

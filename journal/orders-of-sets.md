@@ -54,3 +54,20 @@ A set that is derived on a pool inherits the table of its source, so the client 
 | 40 | 91 | 88 | 75 |
 
 Writing the table through `ctypes` would be exact, but a mistake there would corrupt the interpreter.
+
+## The rule that replaced the analysis
+
+Two more holes turned up: a set that a callback makes, and one inside `toolz.curry`. So we took the third option above after all, in a form that asks nothing of the code: own code passes to a pool or a resume only under the same seed, or on the analyst's word. PySpark demands a seed too.
+
+One seed is not enough, since a set's order also follows from how it was filled. In a prototype, pickling reordered 32 to 47% of small sets. So every set that the job holds counts as walked:
+
+- A resume compares each set that the fingerprint has met. That needs no search of its own, so it sees a set wherever the fingerprint does, in a graph of Dask, a table or a curried function alike.
+- A pool is sent each set that pickle meets, in an order of filling that rebuilds its table. If none is found, the job is refused. Only the sets in which Dask and xarray keep their own books are passed over.
+- The one look at bytecode that is left is exact. The constant of `name in {"u", "v"}` is never in a variable, so it is not compared.
+
+This deleted `_Uses`, the search for sets through Dask's wrappers (`_task_arguments.py`), and the subclass of `set` that was walked in a given order. That subclass made `type(names) is set` false, which would have been a wrong answer under a true `any_order=True`.
+
+On separate machines the orders had been part of the fingerprint. With every set counted, a literal that one machine had compiled and another had read from the `.pyc` would then have stranded a job, since no word overrules a fingerprint.
+So only the seed is in it now. The first machine writes a digest of its orders to a register of the ledger, and one that differs is refused unless it has `--any-order`.
+
+The cost is that a job which only asks `name in names` needs the seed or the word too, and that a pool may refuse it for a large set.

@@ -1,6 +1,6 @@
 # A call on variables in the order of a set is not resumed
 
-Group: identity. Kind: broken promise. Rank: 4. State: open.
+Group: identity. Kind: broken promise. Rank: 4. State: fixed.
 
 **Found by.** An independent check of resumes. It breaks promise 180.
 
@@ -10,6 +10,7 @@ Group: identity. Kind: broken promise. Rank: 4. State: open.
 
 **Attempts.** None was built. Leaving the order out of the fingerprint is not enough, unless every call also lays out its states and the pieces of its output by name. If one did not, a variable would get another's values, which is worse than this refusal.
 
-**To avoid it.** Write `ds[sorted(names)]`, or start the script with `PYTHONHASHSEED=0`.
+**Fix.** The rule for sets is now that [a script which is to be resumed has a seed](../orders-of-sets.md#the-rule-that-replaced-the-analysis), and the manual says so. With one, this call is resumed unasked.
+No code was changed for it. Without a seed the script gives Blockwork another Dataset in each run, so it is still refused as another job, and its saved work is kept. `ds[sorted(names)]` needs no seed.
 
-**Test.** `test_skipped_jobs.py::test_so_is_a_call_on_variables_in_another_order`, which is expected to fail.
+**Test.** `test_skipped_jobs.py::test_so_is_a_call_on_variables_in_the_order_of_a_set_under_a_seed`.
