@@ -1,9 +1,11 @@
 """On separate machines too, a resume that skips one of several jobs with one fingerprint confuses none."""
 
+import re
 import shutil
 import sys
 from pathlib import Path
 
+import pytest
 from scripts import resume_nodes, start_nodes, stop_nodes, write
 from test_slurm import slurm  # noqa: F401
 
@@ -13,6 +15,8 @@ import contextlib, os, pathlib, sys, blockwork as bw
 
 def run():
     job = bw.Job(blocks=2)
+    if not os.path.exists("../nameless"):
+        job.name(os.path.basename(os.getcwd()))
     job.load(lambda: int(pathlib.Path("namelist").read_text()), rereadable=True)
     read = job.merge(int, max)
     return job.run(processes=1).get(read)
@@ -27,7 +31,9 @@ print(*answers) if os.path.exists("mended") else sys.exit(1)
 """
 
 
-def make_ensemble(folder, left):
+def make_ensemble(folder, left, is_named=True):
+    if not is_named:
+        (folder / "nameless").touch()
     (folder / "script.py").write_text(ENSEMBLE)
     (folder / "left").write_text(left)
     for member in "123":
@@ -57,33 +63,48 @@ def test_a_job_in_the_place_of_another_is_refused(jobs):
     make_ensemble(jobs.folder, "1")
     ended(start_nodes(jobs), 1)
     mend(jobs.folder, "2")
-    assert "--any-order" not in ended(resume_nodes(jobs), 2)
-    assert "--unchanged --any-order" in ended(resume_nodes(jobs, "--unchanged"), 2)
+    assert "in another directory" in ended(resume_nodes(jobs, "--unchanged", "--same-jobs"), 2)
+    for name in "a", "b", "jobs", "ledger":
+        shutil.rmtree(jobs.folder / name)
+    (jobs.folder / "secret").unlink()
+    assert ended(start_nodes(jobs), 0) == "2\n"
+
+
+@pytest.mark.parametrize("shared", ["--ledger ledger", "--ledger ledger --jobs-dir jobs"])
+def test_so_is_any_job_without_a_name(jobs, shared):
+    make_ensemble(jobs.folder, "1", is_named=False)
+    for node in start_nodes(jobs, shared):
+        node.wait()
+    mend(jobs.folder, "2")
+    for words in [], ["--unchanged"], ["--same-jobs"]:
+        assert re.search("--from-start.* --unchanged --same-jobs", ended(resume_nodes(jobs, *words), 2))
     assert ended(resume_nodes(jobs, "--from-start"), 0) == "2\n"
 
 
-def test_a_job_that_had_failed_does_not_get_the_result_of_the_one_that_took_its_place(jobs):
+def test_a_job_that_had_failed_does_not_get_the_result_of_the_one_that_would_take_its_place(jobs):
     make_ensemble(jobs.folder, "12")
     (jobs.folder / "2/namelist").unlink()
     ended(start_nodes(jobs), 1)
     (jobs.folder / "left").write_text("13")
-    ended(resume_nodes(jobs, "--unchanged"), 1)
+    ended(resume_nodes(jobs, "--unchanged"), 2)
     mend(jobs.folder, "12")
-    assert "job 2 was launched from another" in ended(resume_nodes(jobs, "--unchanged"), 2)
+    (jobs.folder / "2/namelist").write_text("2")
+    assert ended(resume_nodes(jobs, "--unchanged"), 0) == "1 2\n"
 
 
 def test_new_machines_are_given_remedies_that_need_no_earlier_store(jobs):
     def again(*more):
         return [jobs.spawn([*node.process.args[:2], *more, *node.process.args[2:]], node.dir) for node in nodes]
 
-    make_ensemble(jobs.folder, "1")
+    make_ensemble(jobs.folder, "1", is_named=False)
     ended(nodes := start_nodes(jobs), 1)
-    mend(jobs.folder, "2")
+    mend(jobs.folder, "1")
+    (jobs.folder / "1/namelist").unlink()  # so that it cannot be computed again
     for node in nodes:
         shutil.rmtree(node.dir)
     assert "blockwork resume" not in ended(again(), 2)
-    assert "the same blockwork node --unchanged --any-order" in ended(again("--unchanged"), 2)
-    assert ended(again("--unchanged", "--any-order"), 0) == "1\n"
+    assert "the same blockwork node --unchanged --same-jobs" in ended(again("--unchanged"), 2)
+    assert ended(again("--unchanged", "--same-jobs"), 0) == "1\n"
 
 
 def test_a_finished_append_is_not_taken_for_the_same_call_further_on(jobs):
@@ -100,23 +121,25 @@ def test_a_finished_append_is_not_taken_for_the_same_call_further_on(jobs):
     assert ended(resume_nodes(jobs), 0) == "3.0\n" and not (jobs.folder / "jobs/job-4").exists()
 
 
-def test_a_commit_from_another_turn_of_a_loop_is_used_only_on_the_word(jobs):
-    write(jobs, "bw.Job.self_contained = lambda job: None\nfor turn in [os.path.exists('hold')]:\n"
-                "    print(held('hold'))")
+def test_the_commit_of_a_job_without_a_name_is_used_only_on_the_word(jobs):
+    write(jobs, "bw.Job.self_contained = lambda job: None\nprint(held('hold'))")
     nodes = start_nodes(jobs)
     nodes[0].wait_for_commit(3)
     stop_nodes(jobs, nodes)
-    assert "--unchanged --any-order" in ended(resume_nodes(jobs, "--unchanged"), 2)
-    assert ended(resume_nodes(jobs, "--unchanged", "--any-order"), 0) == "was held\n"
+    assert "--unchanged --same-jobs" in ended(resume_nodes(jobs, "--unchanged"), 2)
+    assert ended(resume_nodes(jobs, "--unchanged", "--same-jobs"), 0) == "was held\n"
 
 
-def test_so_it_is_under_slurm(slurm):  # noqa: F811
+@pytest.mark.parametrize("is_named", [False, True])
+def test_so_it_is_under_slurm(slurm, is_named):  # noqa: F811
     def run(command):
         return slurm.run("salloc -N2 sh -c", Path(f"blockwork {command} 2>&1; echo status $?"), check=False)
 
-    make_ensemble(slurm.dir, "1")
+    make_ensemble(slurm.dir, "12", is_named)
     assert "status 1" in run(f"slurm --dir job -- {sys.executable} script.py")
-    mend(slurm.dir, "2")
-    refusal = run("resume job --unchanged")
-    assert "status 2" in refusal and "the script may have skipped it" in refusal, refusal
-    assert {"2", "status 0"} <= set(run("resume job --from-start").splitlines())
+    mend(slurm.dir, "23")
+    resumed = run("resume job --unchanged")
+    if not is_named:
+        assert "status 2" in resumed and "--unchanged --same-jobs" in resumed, resumed
+        resumed = run("resume job --from-start")
+    assert {"2 3", "status 0"} <= set(resumed.splitlines()), resumed
