@@ -72,6 +72,7 @@ def main() -> None:
     parser.add_argument("--repeats", type=int, default=15)
     arguments = parser.parse_args()
     with tempfile.TemporaryDirectory() as folder, contextlib.chdir(folder), pool_of(arguments.size) as pool:
+        os.environ["BLOCKWORK_ANY_ORDER"] = "1"  # No set plays a part in these jobs.
         for job in drill, own_function:
             ratio = compare(job, pool, arguments.repeats)
             print(f"{job.__name__}: {ratio:.2f} times as long; the target is {'met' if ratio <= TARGET else 'MISSED'}")

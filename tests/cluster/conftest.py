@@ -11,9 +11,6 @@ from loads import Census, Drill, shared_census  # noqa: E402
 from namespaces import why_unavailable  # noqa: E402
 from object_store import ObjectStore, why_no_server  # noqa: E402
 
-# Scripts are started as the manual advises. A test of what happens without a seed sets it to "random".
-os.environ["PYTHONHASHSEED"] = "0"
-
 
 @pytest.fixture
 def jobs(tmp_path, request):

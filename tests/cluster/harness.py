@@ -15,6 +15,9 @@ ROOT = Path(__file__).resolve().parents[2]
 BLOCKWORK = Path(os.environ.get("BLOCKWORK", ROOT / "build/bin/blockwork")).resolve()
 TIMEOUT_SECONDS = 120  # only a hang should reach it, even on two busy cores
 
+# Scripts are started as the manual advises. A test of what happens without a seed sets it to "random".
+os.environ["PYTHONHASHSEED"] = "0"
+
 
 @functools.cache
 def event_names():

@@ -49,6 +49,7 @@ if "several" in sys.argv:  # a closed job comes first
     bw.histogram(xr.DataArray(np.arange(64.), dims="x"), bins=4, range=(0, 64))
 slides = "slides" in sys.argv
 job = bw.Job(blocks=(500, 2), windows=bw.Windows()) if slides else bw.Job(blocks=6)
+job.name("settings")
 if "closed" in sys.argv:
     job.self_contained()
 job.load(lambda block: {"seen": {setting()}, "rounds": 0}, rereadable=True)
