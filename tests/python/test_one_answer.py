@@ -17,7 +17,7 @@ import xarray as xr
 from blockwork._launching import _imported_values
 from harness import BLOCKWORK, TIMEOUT_SECONDS, Jobs, blockwork, wait_until, words
 from pools import start_pool
-from scripts import start_nodes, write
+from scripts import printed, resume_nodes, start_nodes, write
 from stopped_job import Stopped, compiled, package
 
 import blockwork as bw
@@ -87,64 +87,67 @@ WALKS = f"names = {NAMES}\nvalue = lambda: " + WEIGHED.format("names")
 DERIVES = f"names = {NAMES}\nvalue = lambda: " + WEIGHED.format("names - {'w'}")
 MAKES = "value = lambda: " + WEIGHED.format(NAMES)
 HASHES = "value = lambda: hash('eddy') % 10 ** 9"
-SEED = {"$PYTHONHASHSEED": "42"}
 
-# Nothing is edited in these. The third part says where Python's own choice of a seed may have the job refused.
+# Nothing is edited in these.
 SETTINGS = {
-    "a set that is only asked": (f"names = {NAMES}\nvalue = lambda: ('u' in names) + len(names - {{'v'}})", {}, ""),
+    "a set that is only asked": (f"names = {NAMES}\nvalue = lambda: ('u' in names) + len(names - {{'v'}})", {}),
     "a set that a helper only asks": (f"names = {NAMES}\ndef count(given, among): return sum(map(len, given)) + "
-                                      "('u' in among)\nvalue = lambda: count(['a', str(1)], names)", {}, ""),
+                                      "('u' in among)\nvalue = lambda: count(['a', str(1)], names)", {}),
     "a set that a helper walks over": (f"names = {NAMES}\ndef weigh(given, among): return ('u' in given) + "
-                                       f"{WEIGHED.format('among')}\nvalue = lambda: weigh('a', names)", {}, "resume"),
+                                       f"{WEIGHED.format('among')}\nvalue = lambda: weigh('a', names)", {}),
     "a module's table of sets that is only asked": (ELSEWHERE + "value = lambda: int('u' in physics.GROUPS['all'])",
-                                                    {"lib/physics.py": f"GROUPS = dict(all={NAMES})"}, ""),
+                                                    {"lib/physics.py": f"GROUPS = dict(all={NAMES})"}),
     "a module's unused time, beside getattr": (ELSEWHERE + "value = lambda: getattr(2, 'real') * physics.GAIN", {
-        "lib/physics.py": "import time\nGAIN, STARTED = 1, time.time()"}, ""),
+        "lib/physics.py": "import time\nGAIN, STARTED = 1, time.time()"}),
     "a scratch folder in the environment": (
-        "os.environ['SCRATCH'] = tempfile.mkdtemp(dir='.')\nvalue = lambda: os.getenv('SCRATCH', '.') and 1", {}, ""),
+        "os.environ['SCRATCH'] = tempfile.mkdtemp(dir='.')\nvalue = lambda: os.getenv('SCRATCH', '.') and 1", {}),
     "a check for missing names": (f"names = {NAMES}\ndef value():\n    missing = names - set(sorted(names))\n"
-                                  "    if missing:\n        raise ValueError(missing)\n    return 1", {}, ""),
+                                  "    if missing:\n        raise ValueError(missing)\n    return 1", {}),
     "the same with a walrus": (f"names = {NAMES}\ndef value():\n    if missing := names - set(sorted(names)):\n"
-                               "        raise ValueError(missing)\n    return 1", {}, ""),
+                               "        raise ValueError(missing)\n    return 1", {}),
     "a difference in a helper's variable": (
         f"names = {NAMES}\ndef weigh(among):\n    rest = among - {{'w'}}\n    return {WEIGHED.format('rest')}\n"
-        "value = lambda: weigh(names)", {}, "pool resume"),
-    "a sorted set": (f"names = {NAMES}\nvalue = lambda: " + WEIGHED.format("sorted(names | {'x'})"), {}, ""),
+        "value = lambda: weigh(names)", {}),
+    "a sorted set": (f"names = {NAMES}\nvalue = lambda: " + WEIGHED.format("sorted(names | {'x'})"), {}),
     "a set in frozen settings": (
         "import dataclasses\n@dataclasses.dataclass(frozen=True, slots=True)\nclass Settings:\n    names: frozenset\n"
-        f"value = lambda given=Settings(frozenset({NAMES})): int('u' in given.names)", {}, ""),
+        f"value = lambda given=Settings(frozenset({NAMES})): int('u' in given.names)", {}),
     "a set of numbers": ("cells = set(range(99))\ncells -= set(range(99)) - {1, 8, 64, 17}\n"
-                         "value = lambda: sum(i * cell for i, cell in enumerate(cells))", {}, ""),
-    "a set under a seed": (WALKS, SEED, ""),
-    "a set that a callback makes under a seed": (MAKES, SEED, ""),
-    "a difference of sets under a seed": (DERIVES.replace("{'w'}", "{'w'} | {'x'}"), SEED, ""),
-    "a seed that the script sets too late": ("os.environ['PYTHONHASHSEED'] = '7'\n" + MAKES, SEED, ""),
-    "hash under a seed": (HASHES, SEED, ""),
-    "a set": (WALKS, {}, "resume"),
+                         "value = lambda: sum(i * cell for i, cell in enumerate(cells))", {}),
+    "a set that a callback makes": (MAKES, {}),
+    "a union of sets": (DERIVES.replace("{'w'}", "{'w'} | {'x'}"), {}),
+    "a seed that the script sets too late": ("os.environ['PYTHONHASHSEED'] = '7'\n" + MAKES, {}),
+    "a set": (WALKS, {}),
     "a set in a dict": (f"groups = dict(all={NAMES})\nvalue = lambda: " + WEIGHED.format("groups['all']"),
-                        {}, "resume"),
+                        {}),
     "a set in a module": (ELSEWHERE + "value = lambda: " + WEIGHED.format("physics.NAMES"),
-                          {"lib/physics.py": f"NAMES = {NAMES}"}, "resume"),
+                          {"lib/physics.py": f"NAMES = {NAMES}"}),
     "a set behind an object of NumPy": (WALKS + "\nhidden = np.vectorize(lambda cell, value=value: value())\n"
-                                        "value = lambda: int(hidden(0))", {}, "resume"),
+                                        "value = lambda: int(hidden(0))", {}),
     "a set in an array's attributes": (f"import xarray\nsst = xarray.DataArray([1.], attrs=dict(names={NAMES}))\n"
-                                       "value = lambda: " + WEIGHED.format("sst.attrs['names']"), {}, "resume"),
+                                       "value = lambda: " + WEIGHED.format("sst.attrs['names']"), {}),
     **{f"a set that Dask passes {how}": (
         f"import dask.array\nnames = {NAMES}\nweigh = lambda one, among: one * {WEIGHED.format('among')}\n"
-        f"lazy = {lazy}\nvalue = lambda: int(np.sum(lazy.compute(scheduler='sync')))", {}, "resume")
+        f"lazy = {lazy}\nvalue = lambda: int(np.sum(lazy.compute(scheduler='sync')))", {})
        for how, lazy in [("by position", "dask.delayed(weigh)(1, names)"),
                          ("in a dict", "dask.array.ones(1).map_blocks(lambda one, given: weigh(one, given['all']), "
                                        "dict(all=names))"),
                          ("by name", "dask.array.ones(1).map_blocks(weigh, among=names)")]},
     "a set that is given to a method called add": (
         f"names = {NAMES}\nclass Sum:\n    def add(self, among): return {WEIGHED.format('among')}\n"
-        "value = lambda: Sum().add(names)", {}, "resume"),
-    "a set beside one that is only asked": (WALKS + " + ('u' in {'u', 'v', 'w'}) + len(set('uv'))", {}, "resume"),
+        "value = lambda: Sum().add(names)", {}),
+    "a set beside one that is only asked": (WALKS + " + ('u' in {'u', 'v', 'w'}) + len(set('uv'))", {}),
     "a difference of a keyword argument": (
         f"names = {NAMES}\nweigh = lambda *, among: " + WEIGHED.format("among - {'w'}") +
-        "\nvalue = functools.partial(weigh, among=names)", {}, "pool resume"),
-    "a difference of sets": (DERIVES, {}, "pool resume"),
-    "hash": (HASHES, {}, "pool resume"),
+        "\nvalue = functools.partial(weigh, among=names)", {}),
+    "a difference of sets": (DERIVES, {}),
+    "a set inside toolz.curry": (f"import toolz\nweigh = toolz.curry(lambda among, one: {WEIGHED.format('among')})"
+                                 f"({NAMES})\nvalue = lambda: weigh(0)", {}),
+    "a set in a table": (f"import pandas\ngroups = pandas.Series([{NAMES}])\nvalue = lambda: "
+                         + WEIGHED.format("groups[0]"), {}),
+    "a set in braces": ("value = lambda: " + WEIGHED.format("{'u', 'v', 'w', 'sst', 'ssh', 'salt', 'rho'}"), {}),
+    "a set whose type is asked": (WALKS + " * (type(names) is set)", {}),
+    "hash": (HASHES, {}),
 }
 
 # For each line that it is sent, it runs that, and then a job here and on the pool.
@@ -229,34 +232,68 @@ def test_an_edit_gives_the_same_answer_or_a_refusal(tmp_path, start_client, row)
                                 "start this process again|and open it again": lambda: is_new_process_right})
 
 
-def check_setting(folder, start_client, definitions, world, may_refuse):
-    job = Stopped(folder, f"job.self_contained()\n{definitions}\nopen('right', 'w').write(str(11 * value()))", world)
-    right, here, there = start_client(job, definitions)()
-    check(here, right)
-    check(there, right, {"pool=False": lambda: here == right} if "pool" in may_refuse else {})
+def stopped_under(seed, folder, definitions, world={}):
+    return Stopped(folder, f"job.self_contained()\n{definitions}\nopen('right', 'w').write(str(11 * value()))",
+                   world | {"$PYTHONHASHSEED": seed})
 
-    def by_script():
-        return float((folder / "right").read_text())
 
-    job.change({"$PYTHONHASHSEED": "random"})
-    remedies = {"--from-start": lambda: resumed(job, "--from-start") == by_script() == resumed(job)}
-    check(resumed(job, "--unchanged"), by_script(), remedies if "resume" in may_refuse else {})
+def by_script(job):
+    return float((job.folder / "right").read_text())
 
 
 @pytest.mark.parametrize("row", SETTINGS)
-def test_so_does_what_an_interpreter_chooses_by_chance(tmp_path, start_client, row):
-    check_setting(tmp_path, start_client, *SETTINGS[row])
+def test_so_does_what_an_interpreter_chooses_by_chance_under_a_seed(tmp_path, start_client, row):
+    job = stopped_under("42", tmp_path, *SETTINGS[row])
+    right, here, there = start_client(job, SETTINGS[row][0])()
+    job.change({"$PYTHONHASHSEED": "random"})
+    assert here == right == there and resumed(job) == by_script(job)
 
 
-@pytest.mark.known_issue("a-set-that-a-callback-makes-has-another-order")
-def test_so_does_a_set_that_a_callback_makes_under_no_seed(tmp_path, start_client):
-    check_setting(tmp_path, start_client, MAKES, {}, "pool resume")
+@pytest.mark.parametrize("row", ["a set", "a set that a callback makes", "a seed that the script sets too late",
+                                 "a set inside toolz.curry", "a set that Dask passes by name", "hash"])
+def test_without_a_seed_it_is_refused(tmp_path, start_client, row):
+    job = stopped_under("random", tmp_path, *SETTINGS[row])
+    right, here, there = start_client(job, SETTINGS[row][0])()
+    assert here == right and re.search("PYTHONHASHSEED=0.*any_order=True", there)
+    assert re.search("PYTHONHASHSEED=0.*--from-start.*--any-order", job.refusal("--unchanged", "--same-jobs"))
+    assert resumed(job, "--from-start") == by_script(job) == resumed(job)
 
 
-def test_a_job_keeps_its_work_on_the_word_that_the_order_does_not_matter(tmp_path):
-    job = Stopped(tmp_path, f"job.self_contained()\nnames = {NAMES}\nvalue = lambda: sum(map(len, names))")
-    assert re.search("the order of the set `names`.* --any-order", job.refusal())
-    assert job.answer("--any-order") == 11 * 28
+def test_a_job_runs_on_the_word_that_the_order_does_not_matter(tmp_path, start_client):
+    job = stopped_under("random", tmp_path, definitions := f"names = {NAMES}\nvalue = lambda: sum(map(len, names))")
+    assert "--any-order" in job.refusal() and job.answer("--any-order") == 11 * 28
+    answers = start_client(job, definitions)
+    assert answers("bw.connect(sys.argv[1], any_order=True)") == [11 * 28] * 3
+    assert "any_order=True" in answers("bw.connect(sys.argv[1])")[2]
+
+
+# It has the same members and the same seed, but they are put in from the other end if there is a file "go".
+REFILLED = "cells = set([0, 8, 16][::-1 if os.path.exists('go') else 1])\nvalue = lambda: next(iter(cells))\n"
+
+
+def test_a_set_that_has_another_order_under_one_seed_is_named(tmp_path):
+    job = stopped_under("0", tmp_path, REFILLED)
+    assert re.search(r"the order of the set \{0, 16, 8\}.* --any-order", job.refusal())
+    assert resumed(job, "--from-start") == by_script(job) == 11 * 16
+
+
+@pytest.mark.parametrize("shared", ["--ledger ledger", "--ledger ledger --jobs-dir jobs"])
+def test_so_it_is_on_separate_machines(jobs, shared):
+    write(jobs, REFILLED + "job = bw.Job(blocks=2)\njob.self_contained()\njob.load(lambda: sum(cells))\n"
+                "total = job.merge(int, max)\nprint(job.run().get(total))")
+    assert [node.wait() for node in start_nodes(jobs, shared)] == [0, 0]
+    (jobs.folder / "go").touch()
+    for node in resume_nodes(jobs):
+        assert node.wait() == 2 and re.search("the order of the set .* --any-order", node.stderr), node.stderr
+    assert "24" in printed(jobs, *(["resume", name, "--any-order"] for name in "ab"))
+
+
+@pytest.mark.parametrize("names", ["{np.sin, np.cos, np.tan}", "set(map(str, range(999))) - set(map(str, range(700)))"])
+def test_a_pool_refuses_a_set_whose_order_it_cannot_rebuild(tmp_path, start_client, names):
+    job = stopped_under("0", tmp_path, definitions := f"names = {names}\nvalue = lambda: len(names)")
+    right, _, there = (answers := start_client(job, definitions))()
+    assert re.search("the order of the set .*sorted list.*any_order=True", there)
+    assert answers("names = sorted(names, key=str)") == [right] * 3
 
 
 def test_a_script_is_resumed_that_maps_for_writing_what_was_written_just_before_it_began(tmp_path):
@@ -270,7 +307,7 @@ def test_separate_machines_refuse_a_set_whose_order_follows_addresses(jobs):
     write(jobs, "steps = {np.sin, np.cos}\njob = bw.Job(blocks=2)\n"
                 "job.load(lambda: [step(0) for step in steps])\njob.run()")
     for node in start_nodes(jobs, "--ledger ledger"):
-        assert node.wait() == 2 and "`steps`" in node.stderr and "make it a list" in node.stderr, node.stderr
+        assert node.wait() == 2 and "{ufunc, ufunc}" in node.stderr and "make it a list" in node.stderr, node.stderr
 
 
 @pytest.mark.parametrize("setting", [
