@@ -15,7 +15,7 @@ import sys
 import sysconfig
 from collections.abc import Iterable, Iterator
 from pathlib import Path
-from types import CodeType
+from types import CodeType, ModuleType
 from typing import Any
 
 _STANDARD_LIBRARY = sysconfig.get_path("stdlib") + os.sep, os.path.dirname(os.__file__) + os.sep
@@ -166,6 +166,13 @@ def hash_of_files(files: Iterable[Path]) -> str:
     for file in filter(os.path.isfile, files):
         digest.update(hashlib.sha256(file.read_bytes()).digest())
     return digest.hexdigest()
+
+
+def hash_of_extensions() -> str:
+    """Of the analyst's compiled modules, wherever they lie. A digest knows their functions only by name."""
+    return hash_of_files(
+        Path(file) for name, module in sorted(sys.modules.copy().items()) if type(module) is ModuleType
+        and str(file := vars(module).get("__file__", "")).endswith(".so") and is_analysts(name))
 
 
 def _hash_of_sources(place: Path) -> str:
