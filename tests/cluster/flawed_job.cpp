@@ -92,6 +92,7 @@ void declare_merge(bw::Job<Tile>& job, const std::string& flaw) {
 
 int main(int argc, char** argv) {
   bw::Job<Tile> job(argc, argv, {.blocks = 16});
+  job.name("flawed job");
   const std::string flaw = job.options().arguments.at(0);
   job.load([=](const bw::Block& block) {
     return Tile{flaw == "load" && block.id().value == 9 ? getpid() : block.id().value};

@@ -112,8 +112,7 @@ SETTINGS = {
     "a set in frozen settings": (
         "import dataclasses\n@dataclasses.dataclass(frozen=True, slots=True)\nclass Settings:\n    names: frozenset\n"
         f"value = lambda given=Settings(frozenset({NAMES})): int('u' in given.names)", {}),
-    "a set of numbers": ("cells = set(range(99))\ncells -= set(range(99)) - {1, 8, 64, 17}\n"
-                         "value = lambda: sum(i * cell for i, cell in enumerate(cells))", {}),
+    "a set of numbers": ("cells = {1, 8, 64, 17}\nvalue = lambda: sum(i * cell for i, cell in enumerate(cells))", {}),
     "a set that a callback makes": (MAKES, {}),
     "a union of sets": (DERIVES.replace("{'w'}", "{'w'} | {'x'}"), {}),
     "a seed that the script sets too late": ("os.environ['PYTHONHASHSEED'] = '7'\n" + MAKES, {}),
@@ -280,7 +279,7 @@ def test_a_set_that_has_another_order_under_one_seed_is_named(tmp_path):
 @pytest.mark.parametrize("shared", ["--ledger ledger", "--ledger ledger --jobs-dir jobs"])
 def test_so_it_is_on_separate_machines(jobs, shared):
     write(jobs, REFILLED + "job = bw.Job(blocks=2)\njob.self_contained()\njob.load(lambda: sum(cells))\n"
-                "total = job.merge(int, max)\nprint(job.run().get(total))")
+          "total = job.merge(int, max)\nprint(job.run().get(total))")
     assert [node.wait() for node in start_nodes(jobs, shared)] == [0, 0]
     (jobs.folder / "go").touch()
     for node in resume_nodes(jobs):
@@ -288,12 +287,14 @@ def test_so_it_is_on_separate_machines(jobs, shared):
     assert "24" in printed(jobs, *(["resume", name, "--any-order"] for name in "ab"))
 
 
-@pytest.mark.parametrize("names", ["{np.sin, np.cos, np.tan}", "set(map(str, range(999))) - set(map(str, range(700)))"])
+@pytest.mark.parametrize("names", ["{np.sin, np.cos, np.tan}", "set(map(str, range(999))) - set(map(str, range(700)))",
+                                   "set(range(99))\nnames -= set(range(99)) - {1, 8, 64, 17}"])
 def test_a_pool_refuses_a_set_whose_order_it_cannot_rebuild(tmp_path, start_client, names):
-    job = stopped_under("0", tmp_path, definitions := f"names = {names}\nvalue = lambda: len(names)")
-    right, _, there = (answers := start_client(job, definitions))()
+    definitions = f"names = {names}\nvalue = lambda: sum(i * len(str(one)) for i, one in enumerate(names))"
+    job = stopped_under("0", tmp_path, definitions)
+    *_, there = (answers := start_client(job, definitions))()
     assert re.search("the order of the set .*sorted list.*any_order=True", there)
-    assert answers("names = sorted(names, key=str)") == [right] * 3
+    assert len(set(answers("names = sorted(names, key=str)"))) == 1
 
 
 def test_a_script_is_resumed_that_maps_for_writing_what_was_written_just_before_it_began(tmp_path):

@@ -8,7 +8,6 @@ from pathlib import Path
 
 import pytest
 from harness import TIMEOUT_SECONDS, blockwork
-from stopped_job import JOB, Stopped
 from test_resuming_series import HEAD, fail_here, in_the_folder_of_the_jobs  # noqa: F401
 
 import blockwork as bw
@@ -131,7 +130,8 @@ def test_but_not_one_that_it_gives_to_several():
         assert (refused.returncode, refused.stdout) == (2, "") and "no name" in refused.stderr, refused.stderr
 
 
-@pytest.mark.parametrize("left, printed, computed", [("[first, 3]", "23", "132"), ("[1, 3][::3 - 2 * first]", "31", "13")])
+@pytest.mark.parametrize("left, printed, computed", [("[first, 3]", "23", "132"),
+                                                     ("[1, 3][::3 - 2 * first]", "31", "13")])
 def test_members_may_be_new_or_come_in_another_order(left, printed, computed):
     fail_here(NAMED.replace("LAST", "3") + f"left = {left}\nfor at in range(len(left)):\n    model(left.pop(0))",
               "--dir", "job")
@@ -198,7 +198,7 @@ def test_closed_calls_need_no_name_no_seed_and_no_word(monkeypatch):
     monkeypatch.setenv("PYTHONHASHSEED", "random")
     fail_here("""
         for gain in (2, 3) if os.path.exists("mended") else (1, 2):
-            print(int(bw.reduce((sst.chunk() * gain).expand_dims("level"), "sum", dim={"time", "level"})))
+            print(int(bw.reduce((sst.chunk() * gain).expand_dims([*"abcde"]), "sum", dim={"time", *"abcde"})))
         fail_once()
     """, "--dir", "job")
     assert blockwork("resume job").stdout == "18\n27\n" and not Path("job/job-4").exists()
@@ -206,15 +206,18 @@ def test_closed_calls_need_no_name_no_seed_and_no_word(monkeypatch):
 
 @pytest.mark.parametrize("seed, words", [("0", "--unchanged --same-jobs"),
                                          ("random", "--unchanged --same-jobs --any-order")])
-def test_one_refusal_lists_all_words_and_each_is_needed(tmp_path, seed, words):
-    script = "import sys\nsys.argv += ['--dir', 'job']\n" + JOB.format("value = lambda: 1").replace('dir="job", ', "")
-    job = Stopped(tmp_path / "own", "", {"job.py": script, "$PYTHONHASHSEED": seed})
-    refusal = job.refusal()
-    assert re.search(f"--from-start.*resume \\S+ {words}\\. ", refusal), refusal
-    for word in (words := words.split()):
-        assert f"{word} is your word that" in refusal
-        assert f"{word} is your word that" in job.refusal(*(other for other in words if other != word))
-    assert job.answer(*words) == 11
+def test_one_refusal_lists_all_words_and_each_is_needed(monkeypatch, seed, words):
+    def refusal(*given):
+        refused = blockwork("resume job", *given)
+        assert (refused.returncode, refused.stdout) == (2, ""), refused.stderr
+        return refused.stderr
+
+    monkeypatch.setenv("PYTHONHASHSEED", seed)
+    fail_here(MODEL.replace("LAST", "1") + "model(1)", "--dir", "job")
+    assert re.search(f"--from-start.*resume \\S+ {words}\\. ", first := refusal()), first
+    for word in words.split():
+        assert f"{word} is your word that" in first and f"{word} is your word that" in refusal(words.replace(word, ""))
+    assert (blockwork("resume job", words).stdout, Path("computed").read_text()) == ("1", "1")
 
 
 def test_a_script_that_enters_a_new_folder_in_each_run_is_resumed():

@@ -138,8 +138,9 @@ def library_call(function: Function) -> Function:
         if not all(isinstance(path, (str, os.PathLike)) for path in paths):
             raise BadInput(f"`rereadable` takes the path of a file or a folder, or a list of them, not {rereadable!r}")
         jobs: list[Any] = []
+        naming = _present_naming() if name is None else Naming(as_name(name))
         present = [PresentCall(functools.partial(_describe_call, function, arguments, keywords), paths,
-                               bool(self_contained), _present_naming() if name is None else Naming(as_name(name)), jobs)]
+                               bool(self_contained), naming, jobs)]
         outer = _present_call.set(present)
         try:
             return function(*arguments, **keywords)

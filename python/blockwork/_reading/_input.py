@@ -213,6 +213,8 @@ def counts_by_name(counts: Any, what: str, dims: Sequence[Hashable], least: int)
 
 def names_in(dims: Hashable | Iterable[Hashable] | None) -> list[Hashable]:
     """Of an argument that is one dimension's name, or several."""
+    if isinstance(dims, (set, frozenset)):  # Its own order would make another job in each run.
+        return sorted(dims, key=str)
     is_several = isinstance(dims, Iterable) and not isinstance(dims, str)
     return list(dims) if is_several else [] if dims is None else [dims]
 
