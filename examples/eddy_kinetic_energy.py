@@ -28,7 +28,7 @@ def eddy_energy(u, v):
 # The analysis. The filter reaches five cells to each side, and takes the water beyond the edges to be at rest.
 currents = xr.open_dataset("currents.nc")
 daily = bw.map_overlap(eddy_energy, currents.u, currents.v, depth={"time": 0, "lat": 5, "lon": 5}, periodic="lon",
-                       fill=0, output="eke.zarr")
+                       fill=0, output="eke.zarr", name="eddy energy")
 eke = bw.reduce(daily, "mean", "time").rename("EKE (m²/s²)")
 print(f"the greatest mean EKE is {float(eke.max()):.4f} m²/s²")
 

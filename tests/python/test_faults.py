@@ -36,6 +36,7 @@ DIFFUSION = """
         tile.notes += [message[-1] for sender, message in inbox]
 
     job = bw.Job(whole.shape, (4, 4), ghost=1, periodic=(True, True))
+    job.name("diffusion")
     job.load(load, rereadable=True)
     with job.repeat(25):
         job.swap_ghosts("heat")

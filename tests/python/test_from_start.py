@@ -280,7 +280,7 @@ def test_a_machine_that_wakes_in_the_first_job_of_a_later_start_leaves_it(jobs):
     wait_until_reached(jobs, again, "2")
     os.killpg(stalled.process.pid, signal.SIGCONT)
     assert stalled.wait() == 1 and "has dropped what this one was doing" in stalled.stderr, stalled.stderr
-    joined = jobs.spawn([BLOCKWORK, "resume", "--from-start", "--unchanged", "b"], stalled.dir)
+    joined = jobs.spawn([BLOCKWORK, "resume", "--from-start", "--unchanged", "--same-jobs", "b"], stalled.dir)
     wait_until(lambda: "round" in joined.stderr, lambda: joined.stderr)
     (jobs.folder / "hold").unlink()
     assert [again.wait(), joined.wait()] == [0, 0] and "2\n" in (again.stdout, joined.stdout), joined.stderr

@@ -847,6 +847,7 @@ def stall(place):
         os.kill(os.getpid(), signal.SIGSTOP)
 
 job = bw.Job(blocks=2)
+job.name("reading")
 job.load(lambda: int(pathlib.Path("setting").read_text()), rereadable=True)
 setting = job.merge(int, max)
 setting = job.run().get(setting)
@@ -855,6 +856,7 @@ if name.startswith("mean"):
     bw.reduce(xr.DataArray([float(setting)], dims="x", name="cells"), "mean", output=name)
 else:
     job = bw.Job({"x": 8}, blocks=2)
+    job.name("writing")
     job.load(lambda block: np.full(block.shape, setting), rereadable=True)
     if name:
         job.write_field(name, cells=lambda own: own)
@@ -921,6 +923,7 @@ def load(block):
     return np.full(block.shape, int(pathlib.Path("setting").read_text()))
 
 job = bw.Job({"x": 8}, blocks=2)
+job.name("writing")
 job.load(load, rereadable=True)
 job.write_field("out.nc", cells=lambda own: own)
 job.run()

@@ -25,6 +25,7 @@ def look(seen, block):
     return os.path.exists("hold")
 
 job = bw.Job(blocks=2)
+job.name("shares")
 job.load(lambda block: {share(block)}, rereadable=True)
 with job.repeat_while(lambda now: now.get(is_held)):
     is_held = job.merge(look, max)

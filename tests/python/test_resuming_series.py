@@ -101,6 +101,7 @@ def test_an_append_with_nothing_new_gives_the_record_on_a_pool_and_on_one_of_two
 LOOP = """
 def by_callback(load):
     job = bw.Job(blocks=1)
+    job.name(member)
     job.load(load, rereadable=True)
     total = job.merge(float, max)
     return job.run().get(total)

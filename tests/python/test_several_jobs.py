@@ -419,8 +419,9 @@ print(len({len(bw.census(files, min_cells=1)) for files in ("??.nc", "all.nc")})
 def test_after_a_death_between_two_jobs_only_one_off_input_waits_for_a_store(jobs, rereadable):
     (jobs.folder / "analysis.py").write_text(f"rereadable = {rereadable}" + """
 import os, pathlib, time, blockwork as bw
-for _ in range(2):
+for number in range(2):
     job = bw.Job(blocks=2)
+    job.name(number)
     job.load(lambda: 1, rereadable=rereadable)
     total = job.merge(int, lambda a, b: a + b)
     total = job.run().get(total)
@@ -558,10 +559,11 @@ bw.top(field, 1)
     "field = lazy.rolling(x=2).mean()[n:n + 2]",
     "field = lazy.astype(['', 'i1', 'f4'][n])",
     "mask = xr.open_dataarray(f'mask{n}.nc')\n"
-    "bw.map_overlap(lambda cells: cells + float(mask[0]), field, depth=0, output='a.nc')",
-    "mask, job = bw.open(f'mask{n}.nc', 'mask'), bw.Job(blocks=1)\njob.load(lambda: mask.values)\njob.run()",
+    "bw.map_overlap(lambda cells: cells + float(mask[0]), field, depth=0, output='a.nc', name='a')",
+    "mask, job = bw.open(f'mask{n}.nc', 'mask'), bw.Job(blocks=1)\njob.name('a')\n"
+    "job.load(lambda: mask.values)\njob.run()",
     "field = xr.open_dataarray(f'mask{n}.nc', chunks=2, inline_array=True)",
-    "bw.map_overlap(lambda cells: cells > n, field, depth=0, output='warm.nc')",
+    "bw.map_overlap(lambda cells: cells > n, field, depth=0, output='warm.nc', name='a')",
 ])
 def test_a_resume_is_refused_only_if_a_field_has_changed(jobs, change):
     folder = jobs.folder
@@ -600,10 +602,12 @@ def test_a_finished_jobs_result_is_not_taken_if_a_file_that_it_read_has_changed(
     (jobs.folder / "analysis.py").write_text("""if True:
         import os, blockwork as bw
         job = bw.Job(blocks=4)
+        job.name("first")
         job.load(lambda: int(open("gain").read()))
         gain = job.merge(int, max)
         print(job.run().get(gain))
         job = bw.Job(blocks=4)
+        job.name("second")
         job.load(lambda: 0)
         job.run()
         """)
@@ -621,6 +625,7 @@ def test_only_a_1_in_the_variable_says_that_nothing_has_changed(jobs, monkeypatc
     (jobs.folder / "analysis.py").write_text("""if True:
         import blockwork as bw
         job = bw.Job(blocks=4)
+        job.name("gain")
         job.load(lambda: int(open("gain").read()))
         job.run()
         """)
@@ -851,6 +856,7 @@ import os, pathlib, sys
 import blockwork as bw
 
 job = bw.Job(cells=3, blocks=3)
+job.name("shares")
 job.load(lambda block: int(pathlib.Path(f"shares/{block.id}").read_text()) * int(os.getenv(f"GAIN_{block.id}", 1)))
 total = job.merge(int, lambda a, b: a + b)
 print(job.run().get(total))
@@ -880,12 +886,22 @@ def test_under_slurm_a_finished_job_is_refused_until_it_is_vouched_for(slurm, ch
     assert (vouched.wait(), vouched.output("out")) == ("COMPLETED", "3\n"), vouched.output("err")
 
 
+def test_a_requeue_starts_a_job_without_a_name_again(slurm):  # noqa: F811
+    """It is self-contained, but the program skips the job that it has finished."""
+    call = "blockwork slurm --dir job --", BLOCKWORK.parent / "sweep_job", "unmade;"
+    batch = wrap(slurm, "export BLOCKWORK_SAME_JOBS=1; touch gate;", *call, "rm gain-2 gain-3; SLURM_RESTART_COUNT=1",
+                 *call, "cat gain-*")
+    assert (batch.wait(), batch.output("out")) == ("COMPLETED", "123"), batch.output("err")
+    assert re.search("starts again in a new directory.*/job --same-jobs", batch.output("err"))
+
+
 def test_a_requeue_does_not_vouch_for_later_changes(slurm):  # noqa: F811
     """The variable is all that tells a requeue."""
     (slurm.dir / "gain.py").write_text("""
 import pathlib
 import blockwork as bw
 job = bw.Job(blocks=3)
+job.name("gain")
 job.load(lambda: pathlib.Path("remark").read_text() and int(pathlib.Path("gain").read_text()), rereadable=True)
 total = job.merge(int, max)
 print(job.run().get(total))

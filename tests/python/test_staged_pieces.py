@@ -19,6 +19,7 @@ def fail_if_asked(cells):
     assert not os.path.exists("fail")
 
 job = bw.Job({"x": 40_000}, blocks=4)
+job.name("cells")
 job.load(lambda block: np.load("cells.npy")[block.bounds], rereadable=True)
 job.write_field(sys.argv[1], cells=lambda cells: cells)
 job.merge(lambda cells: 1, max)

@@ -14,7 +14,7 @@ def test_a_call_on_one_is_resumed(script, tmp_path, call, output):
         import os, blockwork as bw, dask.array, numpy as np, xarray as xr
         days = [dask.array.from_delayed(dask.delayed(np.full)((4, 6), day, float), (4, 6), float) for day in range(8)]
         field = xr.DataArray(dask.array.stack(days), dims=("time", "y", "x"))
-        result = bw.{call}, output={output!r})
+        result = bw.{call}, output={output!r}, name="call")
         if not os.path.exists("has died"):
             os.mkdir("has died")
             os.kill(os.getpid(), 9)
