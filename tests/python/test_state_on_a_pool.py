@@ -369,13 +369,6 @@ NEED_THE_WORD = {
 
 # The module, the script, what that prints on a pool, and a part of the refusal that follows.
 REFUSED = {
-    "a set among the settings, from which another is made": (
-        "", "given = dict(k={'z'}, a=set('abcdefghijklmnop'), b=1)\nshow(lambda: list(given['a'] | given['k']))", "",
-        "`given[]`"),
-    "the type of a set that is walked": (
-        "", "names = set('abcdefghijklmnop')\nshow(lambda: type(names) is set and list(names))", "", "`names`"),
-    "a copy of a set that is walked": (
-        "", "import copy\nnames = set('abcdefghijklmnop')\nshow(lambda: list(copy.deepcopy(names)))", "", "`names`"),
     "a number in compiled code": ("", """
         import numba
         gain = 2
@@ -418,7 +411,7 @@ def run(folder, module, script, *options, **environment):
     (folder / "flags.py").write_text("is_loaded = False")
     (folder / "job.py").write_text(HEAD + textwrap.dedent(script))
     return subprocess.run([sys.executable, "job.py", *options], cwd=folder, capture_output=True, text=True,
-                          timeout=TIMEOUT_SECONDS, env=os.environ | {"PYTHONHASHSEED": "random"} | environment)
+                          timeout=TIMEOUT_SECONDS, env=os.environ | {"PYTHONHASHSEED": "0"} | environment)
 
 
 @pytest.mark.parametrize("row", SCENARIOS)
@@ -435,6 +428,16 @@ def test_or_else_it_refuses_the_job(tmp_path, pool, row):  # noqa: F811
     module, script, right, refusal = REFUSED[row]
     done = run(tmp_path, module, script, "--pool", pool)
     assert (done.returncode, done.stdout.split()) == (2, right.split()) and refusal in done.stderr, done.stderr
+
+
+@pytest.mark.parametrize("walk", ["list(given['a'] | given['k'])", "type(names) is set and list(names)",
+                                  "list(copy.deepcopy(names))"])
+def test_a_set_that_is_walked_needs_a_seed_and_then_has_the_clients_order(tmp_path, pool, walk):  # noqa: F811
+    script = f"import copy\ngiven = dict(k={{'z'}}, a=(names := set('abcdefghijklmnop')), b=1)\nshow(lambda: {walk})"
+    refused = run(tmp_path, "", script, "--pool", pool, PYTHONHASHSEED="random")
+    assert refused.returncode == 2 and "PYTHONHASHSEED=0" in refused.stderr, refused.stderr
+    here, there = run(tmp_path, "", script), run(tmp_path, "", script, "--pool", pool)
+    assert (there.returncode, there.stdout) == (0, here.stdout), there.stderr
 
 
 def test_a_job_runs_although_an_unused_value_differs_on_some_machines(jobs, monkeypatch):
@@ -536,7 +539,7 @@ def test_a_set_that_dask_copies_has_the_clients_order_or_is_refused(tmp_path, po
         right = float(lazy[0].compute(scheduler="sync"))
         show(lambda: float(lazy[0].compute(scheduler="sync")) == right)
     """, "--pool", pool)
-    assert done.stdout == "True\n" or "the order of the set `among`" in done.stderr, done.stderr
+    assert done.stdout == "True\n" or "the order of the set {'0', '1'" in done.stderr, done.stderr
 
 
 def test_a_helper_that_was_compiled_for_another_caller_is_sent(tmp_path, pool):  # noqa: F811
