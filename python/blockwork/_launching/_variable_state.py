@@ -43,11 +43,6 @@ def _has_identity(kind: Any) -> bool:
     return kind is CellType or kind.__hash__ in (None, object.__hash__) or is_written_by_analyst(kind.__module__)
 
 
-def _is_set(kind: Any) -> bool:
-    """One that was sent in the client's order has a class of ours."""
-    return issubclass(kind, (set, frozenset)) and kind.__module__.partition(".")[0] in ("builtins", "blockwork")
-
-
 class Survey:
     """Takes the states of variables, in one process.
 
@@ -96,7 +91,7 @@ class _Walk:
             self._note(value)
         self._open[id(value)] = len(self._open)
         parts = list(self._parts(value))
-        self._write("set" if _is_set(kind) else kind.__name__, len(parts))
+        self._write(kind.__name__, len(parts))
         if is_written_by_analyst(kind.__module__):
             self.add(kind)
         if set(map(type, parts)) <= _ATOMS:
@@ -108,8 +103,8 @@ class _Walk:
 
     def _parts(self, value: Any) -> Iterable[Any]:
         kind: Any = type(value)
-        if _is_set(kind):
-            return [isinstance(value, set), *([] if self._is_for_sorting else sorted(value, key=self._sorting_key))]
+        if kind in (set, frozenset):
+            return [] if self._is_for_sorting else sorted(value, key=self._sorting_key)
         if kind in _ARRAYS:
             return self._parts_of_array(value)
         if "xarray.Variable" in _kinds(kind):
