@@ -217,7 +217,7 @@ These were seen once, or follow from the code, but no test reproduces them relia
 | where | what you would see |
 | --- | --- |
 | losses | One trial on 44 machines, on a badly overloaded host, stayed paused. The same seed had passed before. |
-| pools | Each seen once: a set inside `toolz.curry` had another order on a pool; and a pool missed `del module.X`, and that an array in a module's dict was a view of another. |
+| pools | A set inside `toolz.curry` had another order on a pool, which is [fixed](orders-of-sets.md#the-rule-that-replaced-the-analysis). Each seen once: a pool missed `del module.X`, and that an array in a module's dict was a view of another. |
 | reading | By the code, `rereadable=model.paths` takes a bucket's key with brackets for a pattern again. |
 | the library | A count by two groupers differed from xarray with flox, apparently only in empty groups. `by="time.month"` on 2-D times named its dimension `time.month`. |
 | the census | A sliced Dataset that mixes two scalar depths was accepted, although its paths are refused. Analytic flows with `u` and `v` in separate files were refused as a merged C-grid in 5 of 265 records. |

@@ -51,12 +51,13 @@ def test_jobs_follow_each_other_and_sigterm_leaves_nothing_running(jobs):
 @pytest.mark.parametrize("words, program, said", [
     ("census absent.nc -o x.csv", BLOCKWORK, "absent.nc"),
     ("drill --round 3", BLOCKWORK, "--round"),
+    ("unmade", BLOCKWORK.parent / "sweep_job", "job.name"),
     ("gate not-closed", GATED, "self_contained")])
 def test_a_mistake_comes_back_with_its_status_and_the_pool_goes_on(jobs, words, program, said):
     start_pool(jobs)
     client = submit(jobs, 1, words, program=program)
     assert client.wait() == 2 and said in client.stderr
-    assert len(drill(jobs, 1 if program == GATED else 2)) == 3
+    assert len(drill(jobs, 2 if program == BLOCKWORK else 1)) == 3
 
 
 def test_a_machine_dies_and_another_joins_during_a_job(jobs):
