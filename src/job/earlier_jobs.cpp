@@ -58,7 +58,15 @@ void EarlierJobs::pass(const JobPosition& position) {
 std::vector<const EarlierJobs::Job*> EarlierJobs::still_to_come() const {
   std::vector<const Job*> jobs;
   for (const Job& job : jobs_) {
-    const JobPosition& earlier = job.file.position;  // Named jobs may come in any order.
+    if (!job.is_taken && job.file.position.ordinal >= ordinal_) jobs.push_back(&job);
+  }
+  return jobs;
+}
+
+std::vector<const EarlierJobs::Job*> EarlierJobs::still_to_be_found() const {
+  std::vector<const Job*> jobs;
+  for (const Job& job : jobs_) {
+    const JobPosition& earlier = job.file.position;
     if (!job.is_taken && (earlier.ordinal >= ordinal_ || earlier.name != Hash()))
       jobs.push_back(&job);
   }

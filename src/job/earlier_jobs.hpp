@@ -37,6 +37,8 @@ class EarlierJobs {
   void expect_other_jobs() { expects_other_jobs_ = true; }
 
   std::vector<const Job*> still_to_come() const;
+  // The same, with the named jobs that have been passed over, since those may come in any order.
+  std::vector<const Job*> still_to_be_found() const;
   const std::vector<Job>& all() const { return jobs_; }
 
  private:

@@ -256,7 +256,7 @@ class ProgramDir {
   // The first job to start again has the others marked, so that they do so even after another stop.
   void mark_others_from_start(JobPlace& place) {
     if (!handover_.from_start || std::exchange(has_started_again_, true)) return;
-    for (const EarlierJobs::Job* job : earlier_.still_to_come()) {
+    for (const EarlierJobs::Job* job : earlier_.still_to_be_found()) {
       place.others_from_start.push_back(job->dir);
     }
     if (getpid() != process_) return;  // other children may have started theirs again by now

@@ -621,9 +621,10 @@ ARGUMENTS = {
     bw.top: dict(CALL, k=ONE_OR_TWO),
 }
 # These change no answer; or they start no job; or it is the census, whose cases are in test_census_in_process.py.
+# Those of a job's name are in test_skipped_jobs.py.
 WITHOUT_STEPS = {"block_memory", "leave_out_of_fingerprint", "like", "name_steps", "placement_hints", "record_settings",
                  "run", "self_contained", "slide", "arguments", "census", "connect", "faces_to_cells", "open",
-                 "open_labels"}
+                 "open_labels", "name"}
 
 
 def test_every_argument_of_every_step_has_a_case():
@@ -631,7 +632,7 @@ def test_every_argument_of_every_step_has_a_case():
               if name[0] != "_" and name not in WITHOUT_STEPS]
 
     def arguments_of(function):
-        common = {"self"} if "." in function.__qualname__ else {"options", "rereadable", "self_contained"}
+        common = {"self"} if "." in function.__qualname__ else {"options", "rereadable", "self_contained", "name"}
         return set(inspect.signature(function).parameters) - common
 
     assert {one.__qualname__: arguments_of(one) for one in public if inspect.isroutine(one)} == {

@@ -138,12 +138,13 @@ def test_members_may_be_new_or_come_in_another_order(left, printed, computed):
     assert (blockwork("resume job --unchanged").stdout, Path("computed").read_text()) == (printed, computed)
 
 
-def test_a_new_start_covers_the_named_jobs_that_it_has_not_come_to():
+@pytest.mark.parametrize("started_again, computed", [("3", "12312"), ("2", "1221")])
+def test_a_new_start_covers_the_named_jobs_that_it_has_not_come_to(started_again, computed):
     fail_here(NAMED.replace("LAST", "2") + "for member in os.environ.get('MEMBERS', '12'):\n    model(int(member))",
               "--dir", "job")
-    for members, word in ("3", "--from-start"), ("12", "--unchanged"):
+    for members, word in (started_again, "--from-start"), ("12", "--unchanged"):
         assert blockwork("resume job", word, env=os.environ | {"MEMBERS": members}).stdout == members
-    assert Path("computed").read_text() == "12312"
+    assert Path("computed").read_text() == computed
 
 
 def test_a_name_does_not_overrule_the_fingerprint():
