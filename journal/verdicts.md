@@ -221,7 +221,7 @@ These were seen once, or follow from the code, but no test reproduces them relia
 | where | what you would see |
 | --- | --- |
 | losses | One trial on 44 machines, on a badly overloaded host, stayed paused. The same seed had passed before. |
-| pools | Seen once: a set inside `toolz.curry` had another order on a pool. |
+| pools | A set inside `toolz.curry` had another order on a pool, which is [fixed](orders-of-sets.md#the-rule-that-replaced-the-analysis). |
 | reading | By the code, `rereadable=model.paths` takes a bucket's key with brackets for a pattern again. |
 | the census | A sliced Dataset that mixes two scalar depths was accepted, although its paths are refused. Analytic flows with `u` and `v` in separate files were refused as a merged C-grid in 5 of 265 records. |
 | resuming | On a machine that joined in a script's second job, `resume STORE` once said that it holds no job. By the code, a paused job that gets notice does not wait for its lasting copy. |
