@@ -208,7 +208,8 @@ int restart(const Words& words) {
   if (status.state != bw::JobState::paused) {
     throw bw::BadInput(fmt::format("the job is {}, not paused", name_of(status.state)));
   }
-  if (status.missing.empty() && !status.no_room.empty() && !status.awaits_word) {
+  if (status.awaits_room_for_copy() ||
+      (status.missing.empty() && !status.no_room.empty() && !status.awaits_word)) {
     throw bw::BadInput("a restart would not help, since " + status.no_room);
   }
   const bw::Record& paused = status.record.value();

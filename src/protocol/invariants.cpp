@@ -90,6 +90,12 @@ bool copies_follow_each_other(const Record& before, const Record& next) {
                               before.lasting->generation <= next.lasting->generation));
 }
 
+// So no copy is ever replaced by one in other storage, such as a disk beneath a missing mount.
+bool keeps_the_folder_of_its_copies(const Record& before, const Record& next) {
+  return next.lasting_folder == before.lasting_folder ||
+         (!before.names_a_copy() && !next.names_a_copy());
+}
+
 bool counters_rise_with_each_change(const Record& before, const Record& next) {
   const bool is_new_view = next.view != before.view;
   if (next.view->epoch != before.view->epoch + (is_new_view ? 1 : 0)) return false;
@@ -185,6 +191,7 @@ void require_valid_successor(const Record& before, const Record& next, std::uint
   BW_REQUIRE(counters_rise_with_each_change(before, next));
   BW_REQUIRE(lasting_commit_is_of_this_history(next));
   BW_REQUIRE(copies_follow_each_other(before, next));
+  BW_REQUIRE(keeps_the_folder_of_its_copies(before, next));
   BW_REQUIRE(keeps_every_schedule(before, next));
   BW_REQUIRE(keeps_no_work_of_another_launch(before, next));
   if (is_new_commit(before, next)) {

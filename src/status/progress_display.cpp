@@ -150,9 +150,7 @@ void ProgressDisplay::announce_pause(const Status& status) {
     announce(fmt::format("  blocks {} lie in cells {} of the grid", describe({range}),
                          where(plan_.decomposition, range)));
   }
-  if (status.lasting_round && !status.saving)
-    announce(
-        "if every disk is full, free some room: the job waits for that to read its lasting copy");
+  if (status.awaits_room_for_copy()) return;
   const std::string otherwise =
       status.redo_in
           ? fmt::format("if none has in {:.0f} s, it computes them again. To do that now",

@@ -41,7 +41,7 @@ struct Status {
   std::optional<Seconds> redo_in;            // until those blocks are computed again
   std::uint32_t lineage = 0;                 // within which `committed_round` never falls
   std::string waiting_for;                   // if nothing advances
-  std::string no_room;                       // why it is paused, unless it is for missing blocks
+  std::string no_room;                       // why it is paused, unless only for missing blocks
   bool awaits_word = false;
   std::vector<Machine> machines;
   std::vector<Quarantine> quarantines;
@@ -49,6 +49,11 @@ struct Status {
   Counters counters;
   std::string reason;  // if it failed
   std::optional<Record> record;
+
+  // The missing blocks are in the lasting copy, so there is nothing to compute again.
+  bool awaits_room_for_copy() const {
+    return !missing.empty() && !no_room.empty() && record && record->is_commit_lasting();
+  }
 };
 
 // The first throws JobFailed.

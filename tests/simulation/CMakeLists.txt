@@ -124,6 +124,8 @@ function(add_lasting_seeds name first)
   set_tests_properties(Simulation.SeedsWithALastingCopy${name} PROPERTIES LABELS simulation PROCESSORS 8 TIMEOUT 1800)
 endfunction()
 add_lasting_seeds("" ${first_seed_with_a_lasting_copy_and_output} ${lasting_campaign})
+add_lasting_seeds(InAFolder 15000800000 ${lasting_campaign})
+add_lasting_seeds(InAFolderThatSlide 25000800000 ${other_sliding_campaign})
 add_lasting_seeds(ThatSlide 25000000000 ${other_sliding_campaign})
 add_lasting_seeds(AndEverything 35937500000 ${other_sliding_campaign})
 

@@ -362,6 +362,8 @@ constexpr std::array fault_kinds{
     FaultKind{"lasting-flaky", 0, true, lasting_flaky},
     FaultKind{"lasting-hung", 0, true, lasting_hung},
     FaultKind{"lasting-out-of-reach", 0, true, lasting_out_of_reach},
+    FaultKind{"lasting-unmounted", 0, true, lasting_unmounted},
+    FaultKind{"lasting-unmounted-on-many", 0, true, lasting_unmounted_on_many},
     FaultKind{"lasting-rot", 0, false, lasting_rot},
     FaultKind{"full-disk", 2, true, full_disk},
     FaultKind{"slow-disk", 1, true, slow_disk},

@@ -56,6 +56,22 @@ Fault draw_fault_of_place(Random& random, const Scenario& scenario) {
   return fault;
 }
 
+// The first of these may strike before any folder has been made.
+void add_missing_mounts(Random& random, Scenario& scenario) {
+  FaultPlan& faults = scenario.faults;
+  for (int count = random.pick({0, 1, 1, 2, 3}); count > 0; --count) {
+    Fault fault{.kind = random.one_in(2) ? "lasting-unmounted" : "lasting-unmounted-on-many"};
+    fault.aim = random.one_in(2) ? Aim::coordinator : Aim::anyone;
+    if (!random.one_in(3)) fault.wait = random.between(0s, scenario.job_time / 2);
+    if (random.one_in(3)) {
+      fault.trigger = random.pick<const char*>({"lasting-copy", "lasting:write", "retrieval"});
+      fault.wait += 3s;
+    }
+    if (!random.one_in(3)) fault.lasts = random.between(0s, 40s);
+    faults.insert(faults.begin() + static_cast<int>(random.below(faults.size() + 1)), fault);
+  }
+}
+
 }  // namespace
 
 Action turnover(World& world, Machine& /*victim*/) {
@@ -85,6 +101,22 @@ Action lasting_flaky(World& world, Machine& /*victim*/) {
 Action lasting_hung(World& world, Machine& /*victim*/) { return while_raised(world.lasting.hung); }
 Action lasting_out_of_reach(World& /*world*/, Machine& victim) {
   return while_raised(victim.cannot_reach_lasting_place);
+}
+
+Action lasting_unmounted(World& /*world*/, Machine& victim) {
+  return while_raised(victim.lacks_mount);
+}
+
+Action lasting_unmounted_on_many(World& world, Machine& victim) {
+  std::vector<Action> mounts;
+  const std::uint32_t one_in = world.random.pick({1, 2, 2});
+  for (Machine& machine : world.machines) {
+    if (&machine == &victim || world.random.one_in(one_in))
+      mounts.push_back(while_raised(machine.lacks_mount));
+  }
+  return [mounts] {
+    for (const Action& mount : mounts) mount();
+  };
 }
 
 Action lasting_rot(World& world, Machine& /*victim*/) {
@@ -120,6 +152,9 @@ Scenario with_lasting_copy(Scenario scenario) {
     faults.insert(first + 1, {.kind = random.pick<const char*>({"lasting-down", "lasting-hung"}),
                               .lasts = random.between(20s, 60s)});
   }
+  // In these seeds the place is a file system, which a machine may not have mounted.
+  hardware.has_lasting_folders = scenario.seed % 1'000'000 / 100'000 == 8;
+  if (hardware.has_lasting_folders) add_missing_mounts(random, scenario);
   return scenario;
 }
 

@@ -15,6 +15,9 @@ Action lasting_down(World& world, Machine& victim);
 Action lasting_flaky(World& world, Machine& victim);
 Action lasting_hung(World& world, Machine& victim);
 Action lasting_out_of_reach(World& world, Machine& victim);
+// The place is not mounted on the victim; or on the victim and some others, spares included.
+Action lasting_unmounted(World& world, Machine& victim);
+Action lasting_unmounted_on_many(World& world, Machine& victim);
 Action lasting_rot(World& world, Machine& victim);
 
 // Gives a drawn scenario a lasting place or shared stores, spare machines, and some of those

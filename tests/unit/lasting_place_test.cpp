@@ -9,12 +9,25 @@ namespace {
 using testing::ElementsAre;
 using testing::Key;
 
+constexpr FolderId folder(5);
+
 class LastingPlaceTest : public testing::TestWithParam<bool> {
  protected:
   void SetUp() override {
     if (GetParam() && !server_.emplace().is_running()) GTEST_SKIP() << "there is no S3 server";
     setup_ = {GetParam() ? "s3://bucket/copies/" : (scratch_ / "copies").string(), {1, 2, 3}};
     place_ = open_lasting_place(setup_, RunId(7), loop_.post());
+    EXPECT_EQ(make_folder(folder), "");
+    place_->use_folder(folder);
+  }
+
+  std::string make_folder(FolderId id) {
+    return loop_.await<std::string>([&](auto done) { place_->make_folder(id, done); });
+  }
+
+  std::string absent_path() {
+    using Path = std::optional<std::string>;
+    return loop_.await<Path>([&](auto done) { place_->look_for_folder(done); }).value();
   }
 
   std::vector<BlobLocation> write(ObjectName name, const std::vector<std::size_t>& sizes) {
@@ -70,10 +83,38 @@ TEST_P(LastingPlaceTest, APublisherThatIsLateSparesTheCopiesOfALaterStart) {
   EXPECT_TRUE(list().empty());
   for (std::uint64_t random = 0; random < 70; ++random) write({9, random}, {10});
   write({11, 0}, {10});
-  EXPECT_FALSE(remove_lasting_copy(setup_, {.version = 10, .run = RunId(7)}));
+  EXPECT_FALSE(
+      remove_lasting_copy(setup_, {.version = 10, .run = RunId(7), .lasting_folder = folder}));
   EXPECT_THAT(list(), ElementsAre(Key(ObjectName{11, 0})));
 }
 
+using LastingFolderTest = LastingPlaceTest;
+
+// This is all that a machine sees of a file system that is not mounted.
+TEST_P(LastingFolderTest, NoCallMakesAnAbsentFolderOrTakesItForEmpty) {
+  const std::vector<BlobLocation> blobs = write({1, 1}, {100});
+  EXPECT_EQ(absent_path(), "");
+  std::filesystem::rename(scratch_ / "copies", scratch_ / "away");
+  std::filesystem::create_directory(scratch_ / "copies");
+  EXPECT_EQ(absent_path(), scratch_ / "copies/lasting-0000000000000007.0000000000000005");
+  EXPECT_NE(loop_.await<std::string>([&](auto done) { place_->write({1, 2}, {}, done); }), "");
+  using Blobs = std::optional<std::vector<Blob>>;
+  EXPECT_FALSE(loop_.await<Blobs>([&](auto done) { place_->read(blobs, done); }));
+  EXPECT_FALSE(loop_.await<std::optional<ObjectSizes>>([&](auto done) { place_->list(done); }));
+  EXPECT_TRUE(std::filesystem::is_empty(scratch_ / "copies"));
+  std::filesystem::rename(scratch_ / "away", scratch_ / "copies");
+  EXPECT_EQ(count_intact(blobs), 1);
+}
+
+TEST_P(LastingFolderTest, FoldersThatWereNeverRecordedGoWithTheCopy) {
+  write({1, 1}, {100});
+  EXPECT_EQ(make_folder(FolderId(6)), "");
+  EXPECT_FALSE(
+      remove_lasting_copy(setup_, {.version = 10, .run = RunId(7), .lasting_folder = folder}));
+  EXPECT_TRUE(std::filesystem::is_empty(scratch_ / "copies"));
+}
+
+INSTANTIATE_TEST_SUITE_P(, LastingFolderTest, testing::Values(false));
 INSTANTIATE_TEST_SUITE_P(, LastingPlaceTest, testing::Bool(),
                          [](const auto& info) { return info.param ? "Bucket" : "Folder"; });
 

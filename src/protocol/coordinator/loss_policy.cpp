@@ -35,22 +35,32 @@ bool may_redo(const ClusterSnapshot& cluster) {
   return cluster.settings.on_loss == OnLoss::redo && cluster.plan.rereadable;
 }
 
-// Nobody can retrieve the lasting copy then, but that is no sign that it is lost. Nor could the job
-// finish without room.
-bool lacks_room_for_its_copy(const ClusterSnapshot& cluster) {
-  return cluster.record.is_commit_lasting() && !cluster.is_any_present(&Heartbeat::takes_replicas);
+bool can_any_member_read_copies(const ClusterSnapshot& cluster, const View& next) {
+  return cluster.is_any_present([&](const Heartbeat& one) {
+    return one.takes_replicas && !one.store.lasting.folder.has_missed(cluster.record) &&
+           next.find_alive(one.incarnation);
+  });
 }
 
 std::string name_of(const std::shared_ptr<const Commit>& commit) {
   return commit ? fmt::format("round {}", commit->round.value) : "the input";
 }
 
-std::shared_ptr<const Commit> set_aside_once_more(Commit lasting) {
-  if (++lasting.copy.times_set_aside > max_times_set_aside) return nullptr;
+// It counts against a copy only if some machine has tried to read it, and has failed.
+std::shared_ptr<const Commit> set_aside_once_more(const ClusterSnapshot& cluster, Commit lasting) {
+  const bool has_failed = cluster.is_any_present([&](const Heartbeat& one) {
+    return one.store.lasting.has_failed_to_read_copy(cluster.record);
+  });
+  if (has_failed) ++lasting.copy.times_set_aside;
+  if (lasting.copy.times_set_aside > max_times_set_aside) return nullptr;
   return std::make_shared<Commit>(std::move(lasting));
 }
 
 }  // namespace
+
+bool lacks_room_for_its_copy(const ClusterSnapshot& cluster) {
+  return cluster.record.is_commit_lasting() && !cluster.is_any_present(&Heartbeat::takes_replicas);
+}
 
 void LossPolicy::observe(const ClusterSnapshot& cluster, const Situation& situation) {
   const Record& record = cluster.record;
@@ -65,7 +75,7 @@ void LossPolicy::observe(const ClusterSnapshot& cluster, const Situation& situat
   time_left_.reset();
   if (!situation.is_paused || !record.commit) return paused_since_.reset();
   if (!paused_since_) paused_since_ = silent_since_ = cluster.now;
-  if (may_redo(cluster))
+  if (may_redo(cluster) && !lacks_room_for_its_copy(cluster))
     time_left_ = std::max(due_at(cluster, situation.run_time) - cluster.now, Duration());
 }
 
@@ -113,7 +123,7 @@ void LossPolicy::reinstate_if_whole(const ClusterSnapshot& cluster, EpochChange&
   if (whole != record.set_aside.commits.end()) {
     change.origin = {Cause::holders_returned, *whole};
     change.roll_back("the holders of a later commit have returned");
-  } else if (copied && is_ahead(*copied)) {
+  } else if (copied && is_ahead(*copied) && can_any_member_read_copies(cluster, change.view)) {
     // A commit may have gained holders since it was copied.
     const std::shared_ptr<const Commit> same = record.set_aside.find(copied->generation);
     change.origin = {Cause::copy_returned, same ? same : copied};
@@ -139,7 +149,8 @@ void begin_lineage(const ClusterSnapshot& cluster, const EpochChange::Origin& or
   }
   // A lasting commit that is no newer than the origin is one that the origin went on from.
   if (next.lasting && (!next.commit || next.commit->generation < next.lasting->generation)) {
-    if (auto kept = origin.cause == Cause::loss ? set_aside_once_more(*next.lasting) : nullptr)
+    if (auto kept =
+            origin.cause == Cause::loss ? set_aside_once_more(cluster, *next.lasting) : nullptr)
       next.set_aside.lasting.push_back(std::move(kept));
     next.lasting = nullptr;
   }

@@ -50,6 +50,10 @@ class LossPolicy {
   std::optional<Generation> returned_copy_;
 };
 
+// Whether the commit is in the lasting place, and no machine has room to retrieve it. That is no
+// sign that it is lost, nor could the job finish without room. So a paused job then only waits.
+bool lacks_room_for_its_copy(const ClusterSnapshot& cluster);
+
 // Changes the commit of `next`, which is the record of an epoch that restores every block.
 void begin_lineage(const ClusterSnapshot& cluster, const EpochChange::Origin& origin, Record& next);
 

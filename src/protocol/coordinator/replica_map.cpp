@@ -86,17 +86,22 @@ ReplicaMap::ReplicaMap(const FailureDetector& detector, const Standings& standin
     std::ranges::sort(preferred_);
   }
   spare_leavers();
-  if (record.commit) find_sources(*record.commit);
+  if (record.commit) find_sources(view, record);
 }
 
-void ReplicaMap::find_sources(const Commit& commit) {
-  std::vector<const Shard*> unheld = commit.parts();
+void ReplicaMap::find_sources(const View& view, const Record& record) {
+  const auto is_newcomer = [&](MachineId one) {
+    return view.member(one).alive &&
+           (one.value >= record.view->members.size() ||
+            record.view->member(one).node.instance != view.member(one).node.instance);
+  };
+  std::vector<const Shard*> unheld = record.commit->parts();
   std::erase_if(unheld, [&](const Shard* shard) { return holders_.contains(shard->manifest); });
   for (MachineId machine; machine.value < present_.size() && !unheld.empty();
        machine = machine + 1) {
     if (peer(machine) == nullptr) continue;
     sources_.add_machine(machine, *peer(machine)->heartbeat,
-                         std::ranges::binary_search(preferred_, machine));
+                         std::ranges::binary_search(preferred_, machine), is_newcomer(machine));
   }
   for (const Shard* shard : unheld) sources_.add_unheld(*shard);
 }

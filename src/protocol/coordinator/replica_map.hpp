@@ -55,7 +55,7 @@ class ReplicaMap {
 
  private:
   std::vector<MachineId> those_staying(std::vector<MachineId> machines) const;
-  void find_sources(const Commit& commit);
+  void find_sources(const View& view, const Record& record);
   void spare_leavers();
 
   std::map<Hash, std::vector<MachineId>> holders_;

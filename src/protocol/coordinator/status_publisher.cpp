@@ -4,6 +4,7 @@
 
 #include <ranges>
 
+#include "protocol/coordinator/loss_policy.hpp"
 #include "protocol/plan_checks.hpp"
 
 namespace bw {
@@ -59,6 +60,10 @@ void StatusPublisher::publish(const ClusterSnapshot& cluster, const Situation& s
     total.fraction = situation.dealer->position().fraction;
   }
   std::string no_room = why_out_of_room(cluster);
+  if (no_room.empty() && !situation.missing.empty() && lacks_room_for_its_copy(cluster)) {
+    no_room = fmt::format("{} has no room to read the lasting copy, nor has any other machine",
+                          cluster.view.coordinator.name);
+  }
   const bool is_paused = !situation.missing.empty() || !no_room.empty() ||
                          !situation.full_stores.empty() || situation.awaits_second_store ||
                          situation.awaits_word;

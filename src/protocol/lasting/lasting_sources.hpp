@@ -10,10 +10,12 @@ namespace bw {
 // can be retrieved, from the lasting place or from an orphaned store, and by whom.
 class LastingSources {
  public:
-  explicit LastingSources(const Record& record) : lasting_(record.lasting) {}
+  explicit LastingSources(const Record& record) : record_(&record) {}
 
   // These two build it. The first is for each machine that is present, by rising id.
-  void add_machine(MachineId machine, const Heartbeat& heartbeat, bool is_preferred);
+  // A newcomer is a node that the next epoch would admit.
+  void add_machine(MachineId machine, const Heartbeat& heartbeat, bool is_preferred,
+                   bool is_newcomer);
   void add_unheld(const Shard& shard);
 
   bool can_give(const Shard& shard) const;
@@ -32,6 +34,8 @@ class LastingSources {
     const LastingReport* report;
     bool has_room;
     bool is_preferred;
+    bool is_newcomer;
+    bool lacks_folder;
   };
 
   const Machine* find(MachineId machine) const;
@@ -39,9 +43,10 @@ class LastingSources {
   bool may_try(const Machine& machine, const Shard& shard) const;
   std::optional<MachineId> choose(const Shard& shard) const;
 
-  std::shared_ptr<const Commit> lasting_;
+  const Record* record_;
   std::vector<Machine> machines_;
   bool is_any_store_seen_ = false;
+  bool is_any_without_folder_ = false;
   std::multimap<Hash, MachineId> failures_;
   std::set<MachineId> orphans_;
 };

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <charconv>
 
 namespace bw {
@@ -24,6 +25,12 @@ std::optional<Hash> manifest_of_source(const Address& source) {
   std::from_chars(first, first + digits, manifest.high, 16);
   std::from_chars(first + digits, first + 2 * digits, manifest.low, 16);
   return manifest;
+}
+
+bool LastingReport::has_failed_to_read_copy(const Record& record) const {
+  const auto is_copied = [&](Hash part) { return record.lasting->copy.indexes.contains(part); };
+  return record.lasting && !folder.has_missed(record) &&
+         std::ranges::any_of(unretrievable, is_copied);
 }
 
 }  // namespace bw

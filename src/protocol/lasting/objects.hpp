@@ -2,12 +2,16 @@
 
 // What a lasting copy consists of. README.md in this folder explains the whole.
 
+#include <blockwork/ids.hpp>
 #include <map>
 #include <vector>
 
 #include "core/hash.hpp"
 
 namespace bw {
+
+// A random number in the name of the folder that holds a run's objects, or 0 if there is none.
+using FolderId = Id<struct FolderTag, std::uint64_t>;
 
 // An object is some blobs, one after another. No name is ever written twice.
 struct ObjectName {
@@ -38,7 +42,7 @@ struct LastingIndex {
 struct LastingCopy {
   std::uint64_t began_in = 0;            // the record's version when the coordinator began it
   std::map<Hash, BlobLocation> indexes;  // by the manifest of each shard, and the head of each log
-  std::uint8_t times_set_aside = 0;
+  std::uint8_t times_set_aside = 0;      // because a machine had tried to read it, and failed
 };
 
 }  // namespace bw

@@ -217,7 +217,7 @@ std::optional<std::uint32_t> LeaderElection::outvote_coordinator() {
   }
   const bool is_new = context_.now - coordinator_since_ < context_.timeouts().wait_for_other_side();
   const std::size_t others =
-      std::max(ledger_.coordinator_status().heard, is_new ? record.votes : 0);
+      std::max(ledger_.coordinator_status().heard, is_new ? record.view->votes : 0);
   // Before the start the record lists nobody on the coordinator's side.
   const std::size_t listed = record.view->members.empty() ? 0 : others;
   if (listed + others >= voters.size()) return std::nullopt;
@@ -353,10 +353,10 @@ void LeaderElection::take_over(Event event, std::string_view why, std::uint32_t 
   View view = *next.view;
   view.epoch = view.epoch + 1;
   view.coordinator = context_.self;
+  view.votes = votes;
   next.view = std::make_shared<View>(std::move(view));
   next.generation = next.generation + 1;
   next.outsiders.clear();
-  next.votes = votes;
   ledger_.propose(std::move(next), {std::move(note)});
 }
 

@@ -2,7 +2,8 @@
 // lasting place, and nobody removes any of it. While nothing fails, the copy keeps up, no output is
 // copied twice, and old objects do not pile up. A job never waits for what it could retrieve, nor
 // computes that again. A copy that cannot be read stays whole until it is overtaken, or has failed
-// the job three times.
+// the job three times. All copies lie in one folder, which is on shared storage unless its maker
+// was alone.
 
 #include "checkers/checker.hpp"
 
@@ -43,14 +44,36 @@ class Lasting : public Checker {
     const Commit* last = before->lasting.get();
     if (last != nullptr && last->copy.began_in == after.lasting->copy.began_in) return;
     check_whole(*after.lasting);
+    check_folder(*before, after);
     if (last != nullptr && truth_.faults.struck().empty()) check_increment(*last, *after.lasting);
     copies_.push_back({world_.now(), after.lasting->copy.began_in});
+  }
+
+  void check_folder(const Record& before, const Record& after) {
+    for (const ObjectName name : used_) {
+      expect(world_.lasting.objects().at(name).folder == after.lasting_folder,
+             "an object of the lasting copy is in another folder");
+    }
+    if (before.names_a_copy() || !world_.lasting.is_beneath_a_mount(after.lasting_folder)) return;
+    world_.event("check:copy-beneath-a-mount", nullptr);
+    const auto is_of_a_mount = [](const std::string& kind) {
+      return kind.starts_with("lasting-unmounted");
+    };
+    expect(after.view->count_alive() == 1 ||
+               !std::ranges::all_of(truth_.faults.struck(), is_of_a_mount),
+           "the lasting copy is on one machine's own disk, though another machine was there");
   }
 
   void follow_copy_set_aside(const Record& before, const Record& after) {
     for (const auto& kept : after.set_aside.lasting)
       set_aside_.try_emplace(kept->generation, KeptCopy{history_, used_});
     const bool may_let_go = truth_.drops_saved_work(before, after) || after.is_done();
+    expect(after.lasting_folder == before.lasting_folder || !before.names_a_copy(),
+           "the folder of a copy is given up for another");
+    for (const auto& kept : after.set_aside.lasting) {
+      expect(kept->copy.times_set_aside == 0 || may_have_failed_to_read(),
+             "it counts against a copy that nobody had the mount, or room");
+    }
     for (const auto& kept : before.set_aside.lasting) {
       if (after.lasting && after.lasting->copy.began_in == kept->copy.began_in) {
         world_.event("check:copy-taken-up-again", nullptr);
@@ -165,6 +188,12 @@ class Lasting : public Checker {
   bool has_only_turned_over() const {
     return std::ranges::all_of(truth_.faults.struck(),
                                [](const std::string& kind) { return kind.ends_with("turnover"); });
+  }
+
+  bool may_have_failed_to_read() const {
+    return std::ranges::any_of(truth_.faults.struck(), [](const std::string& kind) {
+      return !kind.ends_with("turnover") && !kind.starts_with("lasting-unmounted");
+    });
   }
 
   struct KeptCopy {

@@ -50,7 +50,13 @@ class Pauses : public Checker {
     expect(!coordinator_status.missing.empty() || !coordinator_status.no_room.empty() ||
                !coordinator_status.full_stores.empty(),
            "the job is paused and names no blocks");
-    expect(coordinator_status.no_room.empty() || truth_.faults.has_struck("full-disk"),
+    // A store that fails in any way has no room for the lasting copy.
+    const bool may_lack_room_for_copy =
+        !coordinator_status.missing.empty() && world_.settings.has_lasting_place &&
+        std::ranges::any_of(truth_.faults.struck(),
+                            [](const std::string& kind) { return kind.ends_with("-disk"); });
+    expect(coordinator_status.no_room.empty() || truth_.faults.has_struck("full-disk") ||
+               may_lack_room_for_copy,
            "the job waits for room, though no disk has been full");
     for (const MachineId machine : coordinator_status.full_stores) {
       expect(disk_of(machine).last_refusal().has_value(),

@@ -185,5 +185,60 @@ TEST(Lasting, AnotherHolderStandsInForOneThatCannotWrite) {
   }
 }
 
+Scenario on_a_file_system(Scenario scenario) {
+  scenario.hardware.has_lasting_folders = true;
+  return scenario;
+}
+
+TEST(Lasting, NoCopyGoesToTheOwnDiskOfOneOfTwoMachines) {
+  for (std::size_t machine = 0; machine < 2; ++machine) {
+    Scenario scenario = on_a_file_system(long_record(2, 0, 200));
+    scenario.faults = {{.kind = "lasting-unmounted", .machine = machine}};
+    Story story(scenario);
+    EXPECT_EQ(story.result.events["lasting-copy"], 0);
+    EXPECT_EQ(story.result.events["lasting-lags"], 1);
+  }
+}
+
+TEST(Lasting, ACoordinatorThatLosesTheMountHandsItsRoleOver) {
+  Scenario scenario = on_a_file_system(long_record(4, 0, 400));
+  scenario.faults = {{.kind = "lasting-unmounted",
+                      .wait = 1min,
+                      .trigger = "lasting-copy",
+                      .aim = Aim::coordinator}};
+  Story story(scenario);
+  EXPECT_EQ(story.result.events["handover"], 1);
+  EXPECT_GT(story.result.events["lasting-copy"], 3);
+  EXPECT_GT(story.result.events["lasting:removed"], 0);
+}
+
+// Two new machines lack the mount. A third has it, and comes during their pause, or after it.
+TEST(Lasting, ALateMachineWithTheMountIsAskedForTheCopy) {
+  for (const Duration late : {18s, 40s}) {
+    Scenario scenario = on_a_file_system(long_record(2, 3, 400));
+    scenario.job_time = 200s;
+    scenario.settings.on_loss = OnLoss::redo;
+    scenario.faults.assign(2, {.kind = "clock-jump", .lasts = 10h});  // for the checkers to count
+    sim::Run run(scenario, false);
+    World& world = run.world();
+    const std::function<void()> replace_fleet = [&] {
+      if (!world.ledger.record()->is_commit_lasting())
+        return world.timeline.after(100ms, replace_fleet);
+      for (const std::size_t old : {0, 1}) world.machines[old].lose_power();
+      for (const std::size_t spare : {2, 3}) {
+        world.machines[spare].lacks_mount = 1;
+        world.machines[spare].boot();
+      }
+      world.timeline.after(late, [&] { world.machines[4].boot(); });
+    };
+    world.timeline.after(100s, replace_fleet);
+    RunResult result = run.finish();
+    EXPECT_FALSE(result.violation) << result.violation->text;
+    EXPECT_GT(result.events["pause"], 0);
+    EXPECT_EQ(result.events["redo"], late == 18s ? 0 : 1);
+    EXPECT_EQ(result.events["reinstate"], result.events["redo"]);
+  }
+}
+
 }  // namespace
 }  // namespace bw::sim

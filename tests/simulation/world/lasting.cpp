@@ -10,8 +10,19 @@ bool has_store(const Machine& machine) { return !machine.disk.contents().empty()
 
 }  // namespace
 
-void LastingService::write(ObjectName name, const std::string& bytes) {
-  BW_REQUIRE(objects_.try_emplace(name, Object{bytes, bytes}).second);
+void LastingService::make_folder(FolderId id, const Machine& maker) {
+  BW_REQUIRE(folders_.insert(id).second);
+  if (maker.lacks_mount > 0) own_disks_[id] = &maker;
+}
+
+bool LastingService::sees(const Machine& machine, FolderId id) const {
+  if (!world_.hardware.has_lasting_folders) return true;
+  if (is_beneath_a_mount(id)) return machine.lacks_mount > 0 && own_disks_.at(id) == &machine;
+  return machine.lacks_mount == 0 && folders_.contains(id);
+}
+
+void LastingService::write(FolderId folder, ObjectName name, const std::string& bytes) {
+  BW_REQUIRE(objects_.try_emplace(name, Object{bytes, bytes, folder}).second);
   ++writes_;
 }
 
@@ -77,6 +88,31 @@ void LastingConnection::call(const std::function<Action()>& serve, const Action&
   });
 }
 
+void LastingConnection::call_in_folder(const std::function<Action()>& serve, const Action& fail) {
+  call([=, this, id = folder_] { return world_.lasting.sees(node_.machine, id) ? serve() : fail; },
+       fail);
+}
+
+bool LastingConnection::has_folders() const { return world_.hardware.has_lasting_folders; }
+
+void LastingConnection::make_folder(FolderId id, std::function<void(std::string)> done) {
+  const auto serve = [=, this] {
+    world_.lasting.make_folder(id, node_.machine);
+    world_.event("lasting:folder-made", &node_.machine);
+    return [=] { done(""); };
+  };
+  call(serve, [=] { done("it is down"); });
+}
+
+void LastingConnection::look_for_folder(std::function<void(std::optional<std::string>)> done) {
+  const auto serve = [=, this, id = folder_] {
+    const bool is_there = world_.lasting.sees(node_.machine, id);
+    if (!is_there) world_.event("lasting:folder-missed", &node_.machine);
+    return [=] { done(is_there ? "" : "/shared/lasting"); };
+  };
+  call(serve, [=] { done(std::nullopt); });
+}
+
 void LastingConnection::write(ObjectName name, std::vector<Bytes> contents,
                               std::function<void(std::string)> done) {
   if (world_.lasting.hung_for == node_.machine.index)
@@ -84,11 +120,11 @@ void LastingConnection::write(ObjectName name, std::vector<Bytes> contents,
   std::string bytes;
   for (const Bytes& blob : contents) bytes += blob.text();
   world_.event("lasting:write", &node_.machine);
-  const auto serve = [=, this] {
-    world_.lasting.write(name, bytes);
+  const auto serve = [=, this, folder = folder_] {
+    world_.lasting.write(folder, name, bytes);
     return [=] { done(""); };
   };
-  call(serve, [=] { done("it is down"); });
+  call_in_folder(serve, [=] { done("it is down"); });
 }
 
 void LastingConnection::read(std::vector<BlobLocation> blobs,
@@ -101,21 +137,21 @@ void LastingConnection::read(std::vector<BlobLocation> blobs,
     }
     return [=] { done(found); };
   };
-  call(serve, [=] { done(std::nullopt); });
+  call_in_folder(serve, [=] { done(std::nullopt); });
 }
 
 // Now and then a listing is made long after it was asked for, as by a machine that was stopped.
 void LastingConnection::list(std::function<void(std::optional<ObjectSizes>)> done) {
   world_.event("lasting:list", &node_.machine);
-  const auto serve = [=, this] {
+  const auto serve = [=, this, folder = folder_] {
     ObjectSizes sizes;
     for (const auto& [name, object] : world_.lasting.objects()) {
-      if (object.present) sizes[name] = object.present->size();
+      if (object.present && object.folder == folder) sizes[name] = object.present->size();
     }
     return [=] { done(sizes); };
   };
   const Duration stall = world_.random.one_in(8) ? world_.random.between(0s, 3s) : 0s;
-  world_.timeline.after(stall, [=, this] { call(serve, [=] { done(std::nullopt); }); });
+  world_.timeline.after(stall, [=, this] { call_in_folder(serve, [=] { done(std::nullopt); }); });
 }
 
 void LastingConnection::remove(std::vector<ObjectName> names, std::function<void()> done) {
@@ -123,7 +159,7 @@ void LastingConnection::remove(std::vector<ObjectName> names, std::function<void
     for (const ObjectName name : names) world_.lasting.remove(name);
     return done;
   };
-  call(serve, done);
+  call_in_folder(serve, done);
 }
 
 // The path of a store is its machine's name.

@@ -27,6 +27,7 @@ class Machine {
   int partition_from_ledger = 0;
   int cannot_write_ledger = 0;  // except for the status
   int cannot_reach_lasting_place = 0;
+  int lacks_mount = 0;  // of the lasting place, so that it sees its own disk there
   int blocks_datagrams = 0;
   int slow_link = 0;  // a trickle of bytes always arrives, and no large pong gets through in time
   bool is_given_word = false;  // its next node is started with --unchanged

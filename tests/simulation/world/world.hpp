@@ -23,6 +23,7 @@ struct Hardware {
   std::uint32_t memory_short_one_in = 0;  // of the times that a worker asks; 0 for never
   std::size_t spares = 0;                 // the last so many machines do not start by themselves
   StoreSight store_sight = StoreSight::none;
+  bool has_lasting_folders = false;  // The lasting place is a file system, and not a bucket.
   Costs costs{};
   std::uint32_t peers = 0;       // the first so many machines greet the others; see `--peers`
   bool stale_greetings = false;  // with any record that the ledger has ever held
