@@ -9,6 +9,7 @@
 #include "job/program_dir.hpp"
 #include "job/sequence_dir.hpp"
 #include "launcher/gate.hpp"
+#include "launcher/own_finish.hpp"
 #include "status/status.hpp"
 #include "storage/permissions.hpp"
 
@@ -154,6 +155,11 @@ int resume(const Words& words) {
   // Gets a job going whose commit cannot be used; there is no gain to measure. It is off because
   // all saved work is lost. Give it when a pause or a refusal says to (journal/operators.md).
   app.add_flag("--from-start", handover.from_start, "drop the commit and load the input again");
+  std::set<std::string> stopped;
+  app.add_option("--stopped", stopped,
+                 "your word that this machine, which fell silent in `finish`, will not wake")
+      ->type_name("NAME")
+      ->allow_extra_args(false);
   add_unchanged_flag(app);
   add_any_order_flag(app);
   parse(app, words);
@@ -178,6 +184,7 @@ int resume(const Words& words) {
   }
   refuse_if_running(
       bw::JobDir(job.first_node ? bw::fs::path(handover.node->dir) : bw::program_dir_of(dir, job)));
+  bw::note_stopped_machines(bw::JobDir(handover.resume_dir), stopped);
   if (handover.node && !handover.node->name.empty())
     handover.ticket = bw::draw_ticket_for(*handover.node, handover.from_start);
   setenv(bw::hash_seed_variable, job.hash_seed.c_str(), /*replace=*/1);

@@ -202,6 +202,9 @@ void bind_outputs(nb::module_& module, nb::class_<Job>& job_class) {
   bind_field(module);
   bind_whole_file(module);
   module.def("stamp_of_earlier_output", stamp_of_earlier_output);
+  module.def("write_by_rename", [](const std::string& path, const nb::callable& write) {
+    bw::write_by_rename(path, [&](const std::string& temporary) { write(temporary); });
+  });
   module.def("read_excerpt", read_excerpt);
   module.def("is_as_published", is_as_published);
   job_class.def("set_provenance",

@@ -1,53 +1,65 @@
 #include "launcher/own_finish.hpp"
 
+#include <fmt/format.h>
+
 #include <blockwork/detail/publisher_role.hpp>
+#include <random>
 
 #include "job/ledger_client.hpp"
 #include "protocol/publishing/finish_log.hpp"
 #include "storage/ledger/registers.hpp"
+#include "storage/permissions.hpp"
 
 namespace bw {
 namespace {
 
-void ask_until_answered(const PreparedJob& job, const std::function<bool(Registers&)>& ask) {
+void begin_finish(const PreparedJob& job, const Record& record, Hash digest) {
   const std::unique_ptr<Registers> registers =
       storage::open_registers(job.setup.ledger, job.file.node->share_with);
+  std::random_device random;
+  const FinishCall call{job.file.node->name, std::uniform_int_distribution<std::uint64_t>()(random),
+                        digest};
+  std::optional<FinishVerdict> verdict;
   wait_for_ledger(
-      [&] { return ask(*registers); },
+      [&] {
+        verdict = try_to_begin_finish(*registers, record, call);
+        return verdict.has_value();
+      },
       [&] {
         throw JobFailed("stopped by a signal while waiting for the ledger; continue with: " +
                         job.resume_command());
       });
-}
-
-void begin_finish(const PreparedJob& job, const Record& record, Hash digest) {
-  bool has_warned = false;
-  const auto warn = [&] {
-    if (!std::exchange(has_warned, true))
-      say("before you resume this job, stop the machine that fell silent in `finish`");
-  };
-  RoleLease::Answer answer{};
-  ask_until_answered(job, [&](Registers& registers) {
-    answer = try_to_begin_finish(registers, record, digest, job.heeded_warning, warn);
-    return answer != RoleLease::Answer::unanswered;
-  });
-  if (answer == RoleLease::Answer::yes) return;
-  throw JobFailed(
-      "a machine fell silent in `finish`, and the result that has been computed since may differ. "
-      "If that machine wakes, it may overwrite what `finish` writes here. Once it is surely "
-      "stopped, continue with: " +
-      job.resume_command());
+  if (verdict->may_begin) return;
+  if (verdict->to_stop.empty()) {
+    throw JobFailed("this result has been withdrawn, and another computed since; continue with: " +
+                    job.resume_command());
+  }
+  throw JobFailed(fmt::format(
+      "{0} fell silent in `finish`, and the result that has been computed since may differ. If "
+      "such a machine wakes, it may overwrite what `finish` writes here. End the job's processes "
+      "on {0}, and then continue with: {1} --stopped {2}",
+      fmt::join(verdict->to_stop, " and "), job.resume_command(),
+      fmt::join(verdict->to_stop, " --stopped ")));
 }
 
 }  // namespace
 
-std::string read_warning_of_finish(const PreparedJob& job, const Record& record) {
-  std::optional<std::string> warning;
-  ask_until_answered(job, [&](Registers& registers) {
-    warning = find_warning_of_finish(registers, record);
-    return warning.has_value();
-  });
-  return *warning;
+void note_stopped_machines(const JobDir& program_dir, const std::set<std::string>& machines) {
+  if (machines.empty()) return;
+  for (const fs::path& path : jobs_in(program_dir)) {
+    const JobDir dir(path);
+    if (!dir.holds_job()) continue;
+    const JobFile job = dir.read_trusted();
+    if (!job.node) continue;
+    const HeldFolder held = storage::hold_trusted(job.ledger.dir);
+    LedgerClient ledger(job.ledger);
+    const bool answers = ledger.refresh();
+    const std::optional<Record>& record = ledger.latest().record;
+    if (answers && !record) continue;
+    if (!answers || !try_to_note_stopped(*storage::open_registers(job.ledger, job.node->share_with),
+                                         *record, machines))
+      throw JobFailed("the ledger does not answer; bring it back, and give this command again");
+  }
 }
 
 void guard_own_finish(const PreparedJob& job, const Record& record, const OutputFiles& outputs) {

@@ -5,8 +5,9 @@
 
 namespace bw {
 
-// For PreparedJob::heeded_warning. Call it as a resume on separate machines begins.
-std::string read_warning_of_finish(const PreparedJob& job, const Record& record);
+// For `blockwork resume --stopped`: notes the user's word in the ledger of each job of the program.
+// Throws JobFailed if one of those does not answer.
+void note_stopped_machines(const JobDir& program_dir, const std::set<std::string>& machines);
 
 // Call it while a holder on separate machines gives the program its result. The program's `finish`
 // then begins only if the ledger allows that (protocol/publishing/finish_log.hpp), and otherwise

@@ -54,6 +54,7 @@ class TemporaryFile {
   void publish() const {
     const File file(name_, O_WRONLY);  // anew, since some writers replace the file they are given
     if (!file || !file.sync()) fail(path_, std::strerror(errno));
+    refuse_file_of_another_name(file);
     fence_predecessors();
     // A folder that may be written but not read cannot be synced.
     if (::rename(through_held(name_).c_str(), target_.c_str()) != 0 ||
@@ -63,6 +64,17 @@ class TemporaryFile {
   }
 
  private:
+  // Some libraries add a suffix to the name that they are given, as numpy.save does.
+  void refuse_file_of_another_name(const File& file) const {
+    if (const auto status = file.status(); !status || status->bytes > 0) return;
+    for (const std::string& name :
+         storage::names_in(folder_).value_or(std::vector<std::string>())) {
+      if (name == name_.filename()) continue;
+      ::unlink(through_held(folder_ / name).c_str());
+      fail(path_, fmt::format("the function wrote {} in its place; ask for that name", name));
+    }
+  }
+
   // See publisher_role.hpp. It comes after the writing, which would make a withdrawn file anew.
   void fence_predecessors() const {
     if (!detail::publisher_role()) return;
@@ -73,7 +85,7 @@ class TemporaryFile {
       const Path other = folder_.parent_path() / name;
       const HeldFolder held = HeldFolder::temporary(other, ownership_);
       if (!held.is_own()) continue;
-      if (::unlink(through_held(other / name).c_str()) != 0 && errno != ENOENT) {
+      if (::unlink(through_held(other / target_.filename()).c_str()) != 0 && errno != ENOENT) {
         fail(path_, std::strerror(errno));
       }
       ::rmdir(other.c_str());
@@ -99,7 +111,7 @@ class TemporaryFile {
   Path folder_ =
       target_.parent_path() / fmt::format("{}{:08x}.part", prefix_, std::random_device()());
   Ownership ownership_;
-  Path name_ = folder_ / folder_.filename();
+  Path name_ = folder_ / target_.filename();  // Many libraries choose a format by the suffix.
   HeldFolder held_;
 };
 
