@@ -1,5 +1,6 @@
 """What all the tests that pytest runs have in common: the mark of a known issue, and their order in `make test`."""
 
+import re
 import zlib
 from pathlib import Path
 
@@ -15,6 +16,8 @@ def pytest_collection_modifyitems(config, items):
         for mark in test.iter_markers("known_issue"):
             page = BUGS / f"{mark.args[0]}.md"
             assert page.exists(), f"{test.nodeid} is a known issue without its page, {page}"
+            assert re.search(r"State: (open|no fix is possible)\b", page.read_text()), \
+                f"{test.nodeid} is a known issue, but {page} says that it is fixed"
             test.add_marker(pytest.mark.xfail(reason=page.stem, raises=AssertionError, strict=True))
     if config.getoption("loadgroup", False):
         items.sort(key=lambda test: (not test.get_closest_marker("long"), zlib.crc32(test.nodeid.encode())))

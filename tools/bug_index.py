@@ -8,7 +8,9 @@ import sys
 ROOT = pathlib.Path(__file__).resolve().parent.parent
 PAGES = ROOT / "journal/bugs"
 HEAD = re.compile(r"# (?P<title>.+)\n\nGroup: (?P<group>\w+)\. Kind: (?P<kind>[^.]+)\. "
-                  r"Rank: (?P<rank>\d)\. State: (?P<state>fixed|open)\b")
+                  r"Rank: (?P<rank>\d)\. State: (?P<state>fixed|open|no fix is possible)\b")
+
+STATES = ["open", "no fix is possible", "fixed"]
 
 # Each group, and the rule that its bugs lacked.
 RULES = {
@@ -28,7 +30,8 @@ INTRODUCTION = """# The bugs
 There is one page for each bug that was found in c3405da or since: who found it, how it showed, its cause, the fix or
 the attempts that failed, its test, what a reviewer tried against the fix, and the cost. Rank 1 is the worst, by harm
 and by how likely a user is to meet it.
-The open ones are the [known issues](../../README.md#known-issues). `tools/bug_index.py` writes this page.
+The open ones are the [known issues](../../README.md#known-issues). Where no fix is possible, the page has the proof, and the bug is
+one of the [limits](../../docs/known-issues.md). `tools/bug_index.py` writes this page.
 """
 
 
@@ -41,9 +44,10 @@ def read(page):
 
 def main():
     bugs = [read(page) for page in sorted(PAGES.glob("*.md")) if page.name != "README.md"]
-    bugs.sort(key=lambda bug: (bug["state"] != "open", bug["rank"]))
+    bugs.sort(key=lambda bug: (STATES.index(bug["state"]), bug["rank"]))
     states = collections.Counter(bug["state"] for bug in bugs)
-    lines = [INTRODUCTION, f"Of {len(bugs)} bugs, {states['fixed']} are fixed and {states['open']} are open."]
+    lines = [INTRODUCTION, f"Of {len(bugs)} bugs, {states['fixed']} are fixed and {states['open']} are open. "
+                           f"For {states['no fix is possible']}, no fix is possible."]
     for group, rule in RULES.items():
         lines += ["", f"## {rule}", "", "| bug | kind | rank | state |", "| --- | --- | --- | --- |"]
         lines += ["| [{title}]({name}) | {kind} | {rank} | {state} |".format(**bug)

@@ -1,6 +1,6 @@
 # A coordinator without the mount can spoil the lasting copy, if it holds every shard
 
-Group: commits. Kind: lost data. Rank: 3. State: open.
+Group: commits. Kind: lost data. Rank: 3. State: fixed.
 
 **Found by.** A reviewer of [the fix for other machines without the mount](a-machine-without-the-mount-spoils-every-lasting-copy.md). It is older than that fix.
 
@@ -9,9 +9,8 @@ The same happened if the folder was unmounted under the running coordinator of t
 
 **Cause.** To that coordinator the last copy looks deleted, so it makes a new one. No other machine checks what it uploads itself.
 
-**Attempts.** The check of others' uploads catches a coordinator that has never had the mount, while another machine is there. Left to try: have another machine check the coordinator's uploads.
-A lone machine cannot tell a missing mount from a deleted folder, which it must copy to again. It would have to keep the old copy in the record beside the new one.
+**Fix.** All copies lie in [one folder that the ledger names](../lasting-folder.md), and no upload makes a folder. A machine that does not see it copies nothing, and the job says so.
 
-**To avoid it.** Start a node only once the folder is mounted, or keep the copy in a bucket or beside the ledger.
+**Test.** `test_lasting.py::test_nor_does_a_survivor_without_the_mount` and `test_a_folder_that_is_unmounted_under_two_machines_keeps_its_copy`; the invariant `keeps_the_folder_of_its_copies`; and the simulator's seeds from 15,000,800,000.
 
-**Test.** `test_lasting.py::test_nor_does_a_survivor_without_the_mount`, which is expected to fail.
+**Cost.** Each node looks for the folder every 2 s. A folder that was wholly deleted needs a `mkdir`. What is left is [a lone first machine](a-lone-first-machine-without-the-mount-copies-to-its-own-disk.md).

@@ -1,6 +1,6 @@
 # An undeclared file that is edited during a launch is not noticed
 
-Group: identity. Kind: unnoticed change. Rank: 3. State: open.
+Group: identity. Kind: unnoticed change. Rank: 3. State: no fix is possible.
 
 **Found by.** An independent reading of the tests that have changed since 7dd1fa42. That release had a test of it, which went with the sampled steps.
 
@@ -22,6 +22,8 @@ They differ only in a system call inside a callback. So whatever refuses the fir
 | Compare only files whose time of access is new | Clusters mount with `noatime` or `relatime`, and any other reader sets that time too |
 | Forbid undeclared files, by Landlock | Libraries open tables and plug-ins as they run, and released programs that open a file in a callback would fail |
 | Give the workers a snapshot | It takes privileges and a file system that has snapshots |
+
+**The default.** All declared input is compared before each commit. A serial program would mix the two versions too.
 
 **To avoid it.** Name the file in `rereadable=`.
 

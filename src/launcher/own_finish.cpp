@@ -34,12 +34,15 @@ void begin_finish(const PreparedJob& job, const Record& record, Hash digest) {
     throw JobFailed("this result has been withdrawn, and another computed since; continue with: " +
                     job.resume_command());
   }
+  std::string command = job.resume_command();
+  // On a pool that is a new job, which has no earlier `finish`.
+  if (!Handover::from_environment().pool)
+    command += fmt::format(" --stopped {}", fmt::join(verdict->to_stop, " --stopped "));
   throw JobFailed(fmt::format(
       "{0} fell silent in `finish`, and the result that has been computed since may differ. If "
       "such a machine wakes, it may overwrite what `finish` writes here. End the job's processes "
-      "on {0}, and then continue with: {1} --stopped {2}",
-      fmt::join(verdict->to_stop, " and "), job.resume_command(),
-      fmt::join(verdict->to_stop, " --stopped ")));
+      "on {0}, and then continue with: {1}",
+      fmt::join(verdict->to_stop, " and "), command));
 }
 
 }  // namespace

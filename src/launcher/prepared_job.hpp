@@ -26,7 +26,6 @@ struct PreparedJob {
   bool from_start = false;
   bool was_here_before = false;  // the directory already held the job
   bool runs_again = false;       // in this launcher, since its last result was void
-  std::string heeded_warning{};  // see protocol/publishing/finish_log.hpp
   // For a resume (see first_findings.hpp): their ids, and the last record that was seen here.
   std::optional<std::pair<std::map<std::string, std::string>, std::optional<Record>>>
       first_findings{};

@@ -34,7 +34,7 @@ def test_finish_is_given_a_second_result_only_if_that_is_the_same(jobs, start_no
     assert all("fell silent in `finish`" in node.stderr for node in new)
     for node in old:
         node.kill()
-    assert jobs.resume(new[0]).outcome()["answer"]
+    assert jobs.resume(new[0], "--stopped ash --stopped birch").outcome()["answer"]
 
 
 @pytest.mark.long
@@ -69,9 +69,13 @@ def test_a_resume_that_knows_of_no_stalled_holder_is_told_of_it(jobs, start_node
     ash, birch = stall_the_only_holder(jobs, start_node)
     unaware = jobs.resume(birch)
     assert unaware.wait() == 1 and "fell silent in `finish`" in unaware.stderr
+    assert unaware.stderr.rstrip().endswith(f"blockwork resume {birch.dir} --stopped ash")
+    for no_word in ["", "--stopped birch"]:  # The first is what a loop that retries would do.
+        again = jobs.resume(birch, no_word)
+        assert again.wait() == 1 and "ash fell silent in `finish`" in again.stderr
     assert (jobs.folder / "input.answer").read_text() == ""
 
-    assert jobs.resume(birch).outcome()["answer"]
+    assert jobs.resume(birch, "--stopped ash").outcome()["answer"]
     ash.process.send_signal(signal.SIGCONT)
     assert ash.wait() == 1 and "withdrawn" in ash.stderr, ash.stdout
     assert jobs.resume(ash).outcome()["delivered_by"] == "birch"
@@ -83,7 +87,7 @@ def test_once_it_has_been_told_a_resume_goes_on_although_the_refused_result_is_l
     ash.kill()
     unaware = jobs.resume(birch)
     assert unaware.wait() == 1 and "fell silent in `finish`" in unaware.stderr
-    assert jobs.resume(ash).outcome()["answer"]
+    assert jobs.resume(ash, "--stopped ash").outcome()["answer"]
 
 
 @pytest.mark.long
@@ -102,15 +106,14 @@ def test_a_resume_is_no_word_if_the_launch_before_it_was_killed_before_its_warni
     assert unaware.wait() == 1 and "fell silent in `finish`" in unaware.stderr
     assert (jobs.folder / "input.answer").read_text() == ""
     ash.kill()
-    assert jobs.resume(birch).outcome()["answer"] == (jobs.folder / "input.answer").read_text()
+    assert jobs.resume(birch, "--stopped ash").outcome()["answer"] == (jobs.folder / "input.answer").read_text()
 
 
 @pytest.mark.long
 @pytest.mark.known_issue("a-holder-that-was-declared-stopped-overwrites-a-file-of-finish")
 def test_a_holder_that_was_declared_stopped_leaves_the_file_of_finish_alone(jobs, start_node):
     ash, birch = stall_the_only_holder(jobs, start_node)
-    jobs.resume(birch).wait()
-    answer = jobs.resume(birch).outcome()["answer"]
+    answer = jobs.resume(birch, "--stopped ash").outcome()["answer"]
     ash.process.send_signal(signal.SIGCONT)
     ash.wait()
     assert (jobs.folder / "input.answer").read_text() == answer

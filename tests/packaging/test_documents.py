@@ -51,3 +51,15 @@ def test_the_known_issues_are_the_open_bugs_and_name_their_tests():
     words = {word for file in sources if "known_issue" in (text := file.read_text())
              for word in re.findall(r"\w+", text)}
     assert not set(listed.values()) - words
+
+
+def test_each_bug_that_has_no_fix_is_one_of_the_limits_and_keeps_its_proof_and_its_test():
+    pages = {page for page in (ROOT / "journal/bugs").glob("*.md")
+             if re.search(r"Rank: \d\. State: no fix is possible", page.read_text())}
+    assert pages
+    assert not [page.name for page in pages if "**Why no fix is possible.**" not in page.read_text()]
+    sources = [*(ROOT / "tests").rglob("test_*.py"), *(ROOT / "tests").rglob("*_test.cpp")]
+    marked = {name for file in sources for name in re.findall(r'known_issue\(\s*"([\w-]+)"', file.read_text())}
+    assert not {page.stem for page in pages} - marked
+    linked = [file for file, _ in links_of(ROOT / "docs/known-issues.md")]
+    assert not [page.name for page in pages if linked.count(page) != 1]

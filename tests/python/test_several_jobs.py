@@ -309,7 +309,7 @@ while not os.path.exists("end"):
     os.killpg(holder.process.pid, signal.SIGSTOP)
     unaware = jobs.spawn([BLOCKWORK, "resume", other.dir], other.dir)
     assert (unaware.wait(), unaware.stdout) == (1, "") and "fell silent in `finish`" in unaware.stderr
-    other = jobs.spawn([BLOCKWORK, "resume", other.dir], other.dir)
+    other = jobs.spawn([BLOCKWORK, "resume", other.dir, "--stopped", "a"], other.dir)
     published = wait_until(lambda: other.stdout, "the result to be computed again")
     os.killpg(holder.process.pid, signal.SIGCONT)
     if not finish_fails:

@@ -40,6 +40,17 @@ TEST_F(Output, AWriterThatThrowsLeavesOnlyTheOldFile) {
   EXPECT_THAT(names(), testing::ElementsAre("answer"));
 }
 
+TEST_F(Output, TheTemporaryFileHasTheSameNameAndNoOtherIsTakenForIt) {
+  std::ofstream(file) << "old";
+  const auto add_a_suffix = [](const std::string& temporary) {
+    EXPECT_EQ(fs::path(temporary).filename(), "answer");
+    std::ofstream(temporary + ".npy") << "new";
+  };
+  EXPECT_THROW(write_by_rename(file, add_a_suffix), JobFailed);
+  EXPECT_EQ(read_file(file), "old");
+  EXPECT_THAT(names(), testing::ElementsAre("answer"));
+}
+
 TEST_F(Output, GoesWhereALinkPoints) {
   fs::create_directory(dir / "elsewhere");
   fs::create_symlink("elsewhere/answer", file);
