@@ -21,6 +21,7 @@ from ._reading._model_grids import CurvilinearGrid, ModelGrid, faces_to_cells
 from ._launching._options import arguments
 from ._launching._pool import Pool, connect
 from ._writing._outputs import Table
+from ._writing._by_rename import write_by_rename
 from ._calls._overlap import map_overlap
 from ._calls._measure import measure
 from ._calls._particles import advect
@@ -32,7 +33,7 @@ __all__ = [
     "Answer", "BadInput", "Block", "Grid", "Job", "JobFailed", "Links", "Merged", "PlanContext", "Outbox",
     "RoutedOutbox", "Result", "Table", "Windows", "arguments", "census", "open_labels", "tracks",
     "CurvilinearGrid", "ModelGrid", "faces_to_cells",
-    "Pool", "connect",
+    "Pool", "connect", "write_by_rename",
     "Dataset", "Variable", "open",
     "advect", "histogram", "label", "link", "map_overlap", "measure", "persistence", "quantile", "reduce", "top",
     "apply", "compute",

@@ -19,11 +19,9 @@ def write_by_rename(path: str | os.PathLike[str], write: Callable[[str], object]
             an exception, `path` stays as it was.
 
     Example:
-        ```python
-        import numpy as np
-        import blockwork as bw
-
-        bw.write_by_rename("squares.npy", lambda temporary: np.save(temporary, np.arange(5) ** 2))
-        ```
+        >>> import numpy as np, blockwork as bw
+        >>> bw.write_by_rename("squares.npy", lambda temporary: np.save(temporary, np.arange(4) ** 2))
+        >>> np.load("squares.npy")
+        array([0, 1, 4, 9])
     """
     _engine.write_by_rename(os.fspath(path), write)
