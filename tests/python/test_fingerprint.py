@@ -623,7 +623,7 @@ ARGUMENTS = {
 # These change no answer; or they start no job; or it is the census, whose cases are in test_census_in_process.py.
 WITHOUT_STEPS = {"block_memory", "leave_out_of_fingerprint", "like", "name_steps", "placement_hints", "record_settings",
                  "run", "self_contained", "slide", "arguments", "census", "connect", "faces_to_cells", "open",
-                 "open_labels"}
+                 "open_labels", "write_by_rename"}
 
 
 def test_every_argument_of_every_step_has_a_case():
