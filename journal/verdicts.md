@@ -209,6 +209,10 @@ This page says what has become of each. Where it says that no fix is possible, t
 | E19 | Open, with its test, which has a second case now. No fix was built. Its page has what each `--commit` saves, and what a copy before each callback would cost. |
 | **At 414b292c** | |
 | resuming: two nodes are killed in a loop of `compute(append_dim=)` | `blockwork resume` went on in 48 of 48 trials. The same `blockwork node` command was refused in 3 of 18, and that is fixed: `the-same-command-is-refused-just-after-an-append.md` |
+| **Suspected losses, at 05d6177e** | |
+| A third `restart` deletes a copy that waits for room | Reproduced on two machines with full disks, and [fixed](bugs/a-third-restart-deletes-a-copy-that-waits-for-room.md) |
+| `committed_round` fell from 60 to 30, once, in seed 221990892 of the audit of c3405da | Not reproduced in three runs, and its record is gone. By reading, no loss. That job commits every 30 rounds, may read its input again, and has a lasting copy that is often one commit behind. If both holders of a shard are lost, it goes back to that copy in a new lineage, which that checker knows nothing of. Within a lineage each proposal of a coordinator is asserted not to lower the round, and no launcher puts an earlier commit in the record |
+| A store's `job.json` was called damaged, once, in seed 221990883 | Not reproduced in three runs, and its record is gone. No loss: the file is replaced by a synced rename, and that audit's `corrupt_disk` itself overwrites bytes in each file of over 1,008 bytes, which `job.json` is. Damaged by hand, it makes `resume` exit with 2, and the machine's `blockwork node` command goes on from the commit. The message lacked that remedy, and now names it. Two of those runs reported promise 70, for a machine that had left on its notice with status 0, as it may today |
 
 ## Not tried yet
 

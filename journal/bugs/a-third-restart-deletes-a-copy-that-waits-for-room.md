@@ -5,7 +5,7 @@ Group: commits. Kind: lost data. Rank: 4. State: fixed.
 **Found by.** [A check](../reviews/fourth-fixes-of-66255f74.md) of [the fix for a new machine with a full disk](a-new-machine-with-a-full-disk-deletes-the-lasting-copy.md).
 
 **How it showed.** No machine of a new fleet had room to read the lasting copy. Status counted down to a redo that never came, and the job advised `blockwork restart`.
-Each restart set the copy aside, and the job returned to it at once, since all of its objects were there. The third let it go.
+Each restart set the copy aside, and the job returned to it at once, since all of its objects were there. The third let it go, and 10 s later its folder was empty.
 
 **Cause.** The limit of three is for a copy that is whole and yet unreadable. But it counted each time that the copy was given up, whether or not a read had failed.
 

@@ -34,3 +34,16 @@ def test_the_slower_of_two_restarts_does_not_drop_the_lasting_copy_too(jobs, dri
     assert fleets.commit() > copied
     assert fleets.nodes[0].status()["lineage"] == 1
     fleets.finish()
+
+
+def test_a_store_whose_job_file_is_damaged_loses_nothing_and_names_the_remedy(jobs, drill):
+    fleets = Fleets(jobs, drill, node_options="--lasting-copy none").start(2)
+    saved = fleets.commit(is_lasting=False)
+    fleets.vanish(with_disks=False)
+    for node in fleets.gone:
+        (node.dir / "job.json").write_bytes(b"\xff" + (node.dir / "job.json").read_bytes()[1:])
+    refused = blockwork("resume", fleets.gone[0].dir)
+    fleets.nodes = [jobs.spawn(node.process.args, node.dir, cwd=fleets.home) for node in fleets.gone]
+    fleets.finish()
+    fleets.check_never_went_behind(saved)
+    assert refused.returncode == 2 and "give that machine's `blockwork node` command again" in refused.stderr
