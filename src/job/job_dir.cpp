@@ -331,7 +331,16 @@ JobFile JobDir::job_from(const std::optional<std::string>& text) const {
                                path_.string()));
   }
   if (!text) throw BadInput(fmt::format("{} holds no job: it has no job.json", path_.string()));
-  auto job = parse<JobFile>(*text, file);
+  JobFile job;
+  try {
+    job = parse<JobFile>(*text, file);
+  } catch (const BadInput& error) {
+    // A node's command has all that the file had, and its replicas are kept.
+    throw BadInput(fmt::format(
+        "{}. If this is a --store, give that machine's `blockwork node` command again, which "
+        "writes the file anew",
+        error.what()));
+  }
   const bool is_a_store = job.node && !job.node->name.empty();  // not `blockwork slurm`'s
   // A version that lists no launches takes our job.json for damaged, and replaces it.
   if (is_a_store && job.is_of_earlier_version && job.node_instances.empty() &&
