@@ -173,6 +173,10 @@ TEST(Story, AnUploadGoesOnForAsLongAsItsBytesMove) {
       std::abort();
     }
     std::uint64_t progress() const override { return steps; }
+    bool has_folders() const override { return false; }
+    void make_folder(FolderId, std::function<void(std::string)>) override { std::abort(); }
+    void use_folder(FolderId) override { std::abort(); }
+    void look_for_folder(std::function<void(std::optional<std::string>)>) override { std::abort(); }
     void list(std::function<void(std::optional<ObjectSizes>)>) override { std::abort(); }
     void remove(std::vector<ObjectName>, std::function<void()>) override { std::abort(); }
     std::uint64_t steps = 0;
