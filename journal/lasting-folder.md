@@ -30,6 +30,7 @@ If the first coordinator lacks the mount, no copy is made until it has it, or an
 ## Wrong guesses
 - We took the missing mount for the whole of the second bug. But two machines without keys kept a newcomer out in the same way. So the failures of others never count against a newcomer.
 - The prototype left a copy that was set aside to a coordinator without the mount, which could never see it return. That is why the role moves.
+- We had nodes look for the stores of absent holders only if some machine lacked the folder. The coordinator's two maps, with and without the newcomers, then disagreed on that, and the job hung before its pause. 2,300 seeds passed, and two tests on real processes found it.
 - The limit of three returns to a copy was meant for a flipped bit. It also counted a full disk and a missing mount, and [so deleted a sound copy](bugs/a-third-restart-deletes-a-copy-that-waits-for-room.md).
 
 For [a lone first machine](bugs/a-lone-first-machine-without-the-mount-copies-to-its-own-disk.md) no fix is possible.

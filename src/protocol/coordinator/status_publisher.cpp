@@ -61,8 +61,9 @@ void StatusPublisher::publish(const ClusterSnapshot& cluster, const Situation& s
   }
   std::string no_room = why_out_of_room(cluster);
   if (no_room.empty() && !situation.missing.empty() && lacks_room_for_its_copy(cluster)) {
-    no_room = fmt::format("{} has no room to read the lasting copy, nor has any other machine",
-                          cluster.view.coordinator.name);
+    no_room = fmt::format(
+        "no store can take the lasting copy: that of {} is full or failing, like any other",
+        cluster.view.coordinator.name);
   }
   const bool is_paused = !situation.missing.empty() || !no_room.empty() ||
                          !situation.full_stores.empty() || situation.awaits_second_store ||

@@ -46,7 +46,6 @@ class LastingSources {
   const Record* record_;
   std::vector<Machine> machines_;
   bool is_any_store_seen_ = false;
-  bool is_any_without_folder_ = false;
   std::multimap<Hash, MachineId> failures_;
   std::set<MachineId> orphans_;
 };

@@ -50,11 +50,11 @@ class Pauses : public Checker {
     expect(!coordinator_status.missing.empty() || !coordinator_status.no_room.empty() ||
                !coordinator_status.full_stores.empty(),
            "the job is paused and names no blocks");
-    // A store that fails in any way has no room for the lasting copy.
+    // The wait for a store that can take the lasting copy is also for one that fails or stalls.
     const bool may_lack_room_for_copy =
         !coordinator_status.missing.empty() && world_.settings.has_lasting_place &&
-        std::ranges::any_of(truth_.faults.struck(),
-                            [](const std::string& kind) { return kind.ends_with("-disk"); });
+        (world_.events().contains("store-failing") || truth_.faults.has_struck("hung-disk") ||
+         truth_.faults.has_struck("slow-disk"));
     expect(coordinator_status.no_room.empty() || truth_.faults.has_struck("full-disk") ||
                may_lack_room_for_copy,
            "the job waits for room, though no disk has been full");

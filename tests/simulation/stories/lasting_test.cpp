@@ -217,6 +217,7 @@ TEST(Lasting, ALateMachineWithTheMountIsAskedForTheCopy) {
   for (const Duration late : {18s, 40s}) {
     Scenario scenario = on_a_file_system(long_record(2, 3, 400));
     scenario.job_time = 200s;
+    scenario.hardware.store_sight = StoreSight::all;  // so that they look for the old stores too
     scenario.settings.on_loss = OnLoss::redo;
     scenario.faults.assign(2, {.kind = "clock-jump", .lasts = 10h});  // for the checkers to count
     sim::Run run(scenario, false);
@@ -224,7 +225,10 @@ TEST(Lasting, ALateMachineWithTheMountIsAskedForTheCopy) {
     const std::function<void()> replace_fleet = [&] {
       if (!world.ledger.record()->is_commit_lasting())
         return world.timeline.after(100ms, replace_fleet);
-      for (const std::size_t old : {0, 1}) world.machines[old].lose_power();
+      for (const std::size_t old : {0, 1}) {
+        world.machines[old].lose_power();
+        world.machines[old].disk.replace({});
+      }
       for (const std::size_t spare : {2, 3}) {
         world.machines[spare].lacks_mount = 1;
         world.machines[spare].boot();
