@@ -14,4 +14,6 @@ While it waits for room, it gives that as its `reason`, counts nothing down, and
 
 **Test.** `test_lasting.py::test_a_job_that_waits_for_room_to_read_its_copy_says_so_and_is_not_restarted`, and `LastingSources.OnlyAFailedReadCountsAgainstACopy`.
 
+Two checkers of the simulator had to learn this kind of pause. `lineages.cpp` no longer demands a countdown during it, and `pauses.cpp` allows it once a store has failed or stalled.
+
 **Cost.** If the copy is really lost too, the job computes nothing until some disk has room. It could not finish without that anyway.

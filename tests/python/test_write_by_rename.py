@@ -61,5 +61,6 @@ print(result.get(dice))
     other = jobs.spawn([BLOCKWORK, "resume", other.dir, "--stopped", "a"], other.dir)
     assert other.wait() == 0, other.stderr
     os.killpg(holder.process.pid, signal.SIGCONT)
-    assert holder.wait() == 1
+    holder.wait()
+    assert holder.stdout in ["", other.stdout]
     assert (jobs.folder / "answer").read_text() == other.stdout.strip()

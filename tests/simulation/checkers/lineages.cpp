@@ -26,7 +26,9 @@ class Lineages : public Checker {
   void on_status(const CoordinatorStatus& status) override {
     status_at_ = status.written_at;
     expect(!status.redo_in || may_redo(), "a job that must wait says that it will redo");
-    expect(status.missing.empty() || status.redo_in || !may_redo(),
+    // pauses.cpp checks that a job which says so has reason to.
+    const bool awaits_room_for_copy = status.no_room.starts_with("no store can take the lasting");
+    expect(status.missing.empty() || status.redo_in || !may_redo() || awaits_room_for_copy,
            "a job that may redo says that it waits for any time");
   }
 
