@@ -624,7 +624,7 @@ ARGUMENTS = {
 # Those of a job's name are in test_skipped_jobs.py.
 WITHOUT_STEPS = {"block_memory", "leave_out_of_fingerprint", "like", "name_steps", "placement_hints", "record_settings",
                  "run", "self_contained", "slide", "arguments", "census", "connect", "faces_to_cells", "open",
-                 "open_dataset", "open_labels", "name", "may_differ"}
+                 "open_dataset", "open_labels", "name", "may_differ", "write_by_rename"}
 
 
 def test_every_argument_of_every_step_has_a_case():
