@@ -91,6 +91,7 @@ The tables below list every page. [docs/performance.md](../docs/performance.md) 
 | [lasting-copy](lasting-copy.md) | Commits are copied to a place that outlasts the machines, so any fleet can go on. |
 | [spot-run](spot-run.md) | A small copy of the 32-year run, and why a leaving machine donates its computed windows. |
 | [commits-beside-the-disk](commits-beside-the-disk.md) | Large blobs are named by BLAKE3. Direct writes and recycled packs were timed, and left out. |
+| [lasting-folder](lasting-folder.md) | All lasting copies lie in one folder that the ledger names, so a missing mount cannot be taken for a loss. |
 
 ## Rounds and merges
 | page | decision |
@@ -157,6 +158,7 @@ The tables below list every page. [docs/performance.md](../docs/performance.md) 
 | [what-is-missing](what-is-missing.md) | Values outside a valid range are missing, the default fill is a number in bytes and Zarr, and tracks end at gaps in time. |
 | [a-contradicted-valid-range](a-contradicted-valid-range.md) | A value outside its valid range stops the job, and the check stays off the hot path. |
 | [translating-dask](translating-dask.md) | A step of Dask is known by the functions and arguments of its tasks, and not by its name. |
+| [stated-settings](stated-settings.md) | The readers replace no setting, mark or time by a default. One ocean is tested in about 200 ways of storing it. |
 
 ## Writing output
 | page | decision |
@@ -207,9 +209,12 @@ The tables below list every page. [docs/performance.md](../docs/performance.md) 
 | [small-calls](small-calls.md) | A small job is sized to its input. Forks, exits and syncs are what it still costs. |
 | [fixed-costs](fixed-costs.md) | Workers are forked side by side, stores are listed in batches, and two leaks no longer slow a script's later calls. |
 | [unknown-versions](unknown-versions.md) | Under an untested xarray or Dask, our reader still reads the files. |
-| [orders-of-sets](orders-of-sets.md) | Sets are sent to a pool in their order, and a resume compares the orders that callbacks can see. |
-| [call-sites](call-sites.md) | A resume knows a job by its lines, its loops' variables and its folder, and computes again when in doubt. |
-| [module-state](module-state.md) | Sending a pool all the state of the analyst's modules lost commits, so it gets only their plain settings. |
+| [orders-of-sets](orders-of-sets.md) | Own code needs the same seed or `--any-order`, and every set that a job holds is compared. |
+| [call-sites](call-sites.md) | A resume knew a job by its lines, its loops' variables and its folder. Names have replaced that. |
+| [names-of-jobs](names-of-jobs.md) | A resume finds a job by its name, or else takes the word `--same-jobs`. No look at the script can tell a skipped job from a repeated one. |
+| [module-state](module-state.md) | A pool compares every variable of the analyst's modules, and sends none. |
+| [means-and-units](means-and-units.md) | `combine="mean"` is gone, and the census compares the units of the stored variables beneath a field. |
+| [carried-merges](carried-merges.md) | A loop carries a merged value by `update`, and the standard extremes skip NaN. |
 
 ## The census
 | page | decision |
@@ -234,9 +239,12 @@ The tables below list every page. [docs/performance.md](../docs/performance.md) 
 | [eddy-atlas](eddy-atlas.md) | Links, measured variables and several thresholds come from one pass. |
 | [appending](appending.md) | A part of a record is selected, and a catalog is extended by new files. |
 | [finished-appends](finished-appends.md) | A job keeps what it planned from, and knows its output when that has been extended. |
-| [records-that-are-ahead](records-that-are-ahead.md) | What a resumed script may not read of a record that it has extended, and why its own code cannot be guarded. |
+| [records-that-are-ahead](records-that-are-ahead.md) | An append whose part is there already needs `exist_ok`, since a script's own code cannot be guarded. |
+| [replaced-stores](replaced-stores.md) | Four proofs that a store is the one that xarray opened, and `bw.open_dataset`. |
 | [tracks](tracks.md) | Trajectories come from an external sort, whose merge is the file's writer. |
 | [census-in-the-process](census-in-the-process.md) | `bw.census` is a job of its own process, and a Dataset reaches the rules for files with no copy. |
+| [input-that-is-no-sea](input-that-is-no-sea.md) | The bounds of 500 m/s and 500 m, what counts as no sea, and what the checks cost. |
+| [the-maps-that-a-field-names](the-maps-that-a-field-names.md) | When a field's maps replace its 1-D axes, and what happens if they are lost. |
 
 ## Testing
 | page | decision |

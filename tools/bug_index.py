@@ -30,7 +30,7 @@ INTRODUCTION = """# The bugs
 There is one page for each bug that was found in c3405da or since: who found it, how it showed, its cause, the fix or
 the attempts that failed, its test, what a reviewer tried against the fix, and the cost. Rank 1 is the worst, by harm
 and by how likely a user is to meet it.
-The open ones are the [known issues](../../README.md#known-issues).
+The open ones are the [known issues](../../docs/known-issues.md#open-bugs).
 Where no fix is possible, the page has the proof, and the bug is
 one of the [limits](../../docs/known-issues.md). `tools/bug_index.py` writes this page.
 """

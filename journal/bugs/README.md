@@ -3,20 +3,21 @@
 There is one page for each bug that was found in c3405da or since: who found it, how it showed, its cause, the fix or
 the attempts that failed, its test, what a reviewer tried against the fix, and the cost. Rank 1 is the worst, by harm
 and by how likely a user is to meet it.
-The open ones are the [known issues](../../README.md#known-issues). `tools/bug_index.py` writes this page.
+The open ones are the [known issues](../../docs/known-issues.md#open-bugs).
+Where no fix is possible, the page has the proof, and the bug is
+one of the [limits](../../docs/known-issues.md). `tools/bug_index.py` writes this page.
 
-Of 1085 bugs, 1043 are fixed and 42 are open.
+Of 1113 bugs, 1084 are fixed and 25 are open. For 4, no fix is possible.
 
 ## A replica counts only on evidence, and a job is done only when its own output is published
 
 | bug | kind | rank | state |
 | --- | --- | --- | --- |
 | [A job for one machine never commits again once it has moved to another](a-job-of-one-node-never-commits-on-another.md) | broken promise | 2 | open |
-| [A coordinator without the mount can spoil the lasting copy, if it holds every shard](a-coordinator-without-the-mount-can-spoil-the-lasting-copy.md) | lost data | 3 | open |
 | [A restored ledger that has the last commit is refused if it lacks a later recovery](a-restored-ledger-with-the-last-commit-is-refused.md) | broken promise | 3 | open |
-| [A holder that the user has declared stopped can still overwrite a file of `finish`](a-holder-that-was-declared-stopped-overwrites-a-file-of-finish.md) | wrong answer | 4 | open |
-| [A machine with the mount that comes during a pause is not asked for the lasting copy](a-late-machine-with-the-mount-is-not-asked-for-the-copy.md) | lost data | 4 | open |
 | [`--from-start` leaves the lasting copy of a script's later job](from-start-leaves-the-lasting-copy-of-a-later-job.md) | lesser fault | 4 | open |
+| [A holder that the user has declared stopped can still overwrite a file of `finish`](a-holder-that-was-declared-stopped-overwrites-a-file-of-finish.md) | wrong answer | 4 | no fix is possible |
+| [A lone first machine without the mount makes the lasting copy on its own disk](a-lone-first-machine-without-the-mount-copies-to-its-own-disk.md) | lost data | 4 | no fix is possible |
 | [A finished job that was run again on new machines exited with 0 and wrote nothing](a-job-that-is-run-again-exits-0-with-no-output.md) | wrong answer | 1 | fixed |
 | [A moment in which the stores cannot be found loses the commit](a-moment-of-stale-handles-loses-the-commit.md) | lost data | 1 | fixed |
 | [A resume without its ledger deleted a result that had not been delivered](absent-ledger-deletes-an-undelivered-result.md) | lost data | 1 | fixed |
@@ -59,6 +60,7 @@ Of 1085 bugs, 1043 are fixed and 42 are open.
 | [`blockwork status` on a backup of a store keeps it from being restored](status-on-a-backup-makes-it-unrestorable.md) | broken promise | 2 | fixed |
 | [A job gave up its commit while both holders were behind a slow link](a-commit-is-dropped-while-its-holders-are-slow.md) | broken promise | 3 | fixed |
 | [A commit is logged that the ledger never took](a-commit-is-logged-that-the-ledger-never-took.md) | broken promise | 3 | fixed |
+| [A coordinator without the mount can spoil the lasting copy, if it holds every shard](a-coordinator-without-the-mount-can-spoil-the-lasting-copy.md) | lost data | 3 | fixed |
 | [A failed listing at a node's start hid its store for good](a-failed-listing-hides-a-store-for-good.md) | hang | 3 | fixed |
 | [A holder that had been given up on gave its result all the same, and exited with 0](a-holder-that-wakes-gives-a-withdrawn-result.md) | wrong answer | 3 | fixed |
 | [A machine that left took its parts of a commit that was set aside with it](a-leaver-takes-what-is-set-aside-with-it.md) | broken promise | 3 | fixed |
@@ -99,18 +101,19 @@ Of 1085 bugs, 1043 are fixed and 42 are open.
 | [Under Slurm, a result's only holder that is resumed without its store strands the commit](under-slurm-a-lost-shared-store-strands-the-commit.md) | lost data | 3 | fixed |
 | [A coordinator that waited for a second store kept out two machines that could have begun](waiting-coordinator-keeps-out-two-that-could-begin.md) | hang | 3 | fixed |
 | [A late heartbeat passed for the second copy of input that cannot be read again](a-late-heartbeat-passes-for-a-second-copy-of-the-input.md) | broken promise | 4 | fixed |
+| [A machine with the mount that comes during a pause is not asked for the lasting copy](a-late-machine-with-the-mount-is-not-asked-for-the-copy.md) | lost data | 4 | fixed |
 | [A damaged replica that had been made again was deleted when it was set aside a second time](a-part-that-is-set-aside-twice-is-deleted.md) | broken promise | 4 | fixed |
 | [A resume after a kill was taken for the word that a stalled holder is stopped](a-resume-after-a-kill-is-taken-for-the-word-that-a-holder-is-stopped.md) | wrong answer | 4 | fixed |
+| [A second bare resume was taken for the word that a stalled holder is stopped](a-second-resume-is-taken-for-the-word-that-a-holder-is-stopped.md) | wrong answer | 4 | fixed |
 | [A coordinator that wakes from a stall may end the job with one copy of its result](a-stalled-coordinator-ends-with-one-copy-of-the-result.md) | lesser fault | 4 | fixed |
 | [A status that is still on its way shortens the wait before a redo](a-status-on-its-way-shortens-the-wait-before-a-redo.md) | failed check | 4 | fixed |
+| [While a job waited for room, a third `restart` deleted the sound lasting copy](a-third-restart-deletes-a-copy-that-waits-for-room.md) | lost data | 4 | fixed |
 | [The lasting copy stays if the publisher dies just after publishing](the-lasting-copy-stays-if-the-publisher-dies.md) | broken promise | 5 | fixed |
 
 ## Missing or changed input is never taken for data
 
 | bug | kind | rank | state |
 | --- | --- | --- | --- |
-| [A new or remote store is refused if the script has changed its dates and let go of the Dataset](a-new-store-with-dates-of-the-scripts-own-is-refused.md) | broken promise | 3 | open |
-| [A replaced store passes if the script has reduced its dates away, and kept nothing that has them](a-replaced-store-passes-if-nothing-remembers-its-dates.md) | unnoticed change | 3 | open |
 | [A Zarr array of five axes is refused if its chunks reach beyond the axis of length 1](a-zarr-array-with-chunks-beyond-a-fifth-axis-is-refused.md) | broken promise | 4 | open |
 | [After a killed append, a store in a bucket is refused if xarray has opened it](an-unsettled-store-is-refused-through-xarray.md) | broken promise | 5 | open |
 | [After arithmetic or a renaming, the census took nominal axes, or another field's map, for the grid](a-computed-dataset-falls-back-to-nominal-axes.md) | wrong answer | 1 | fixed |
@@ -127,6 +130,7 @@ Of 1085 bugs, 1043 are fixed and 42 are open.
 | [A job missed a shard that had been absent when the script looked](job-misses-a-shard-that-was-absent-at-a-glance.md) | wrong answer | 1 | fixed |
 | [The outputs of joined files had dates that the input lacked](joined-files-give-dates-that-the-input-lacks.md) | wrong answer | 1 | fixed |
 | [The labels of one day were given the date of another](labels-of-one-day-get-the-date-of-another.md) | wrong answer | 1 | fixed |
+| [Land that missed its fill value gave an empty catalog](land-that-misses-its-mark-gives-an-empty-catalog.md) | wrong answer | 1 | fixed |
 | [An eddy on the seam was cut in two if land had no coordinates](land-without-coordinates-opens-the-seam.md) | wrong answer | 1 | fixed |
 | [A machine that lost its mount reported its snapshots as land](machine-that-loses-its-mount-reports-land.md) | wrong answer | 1 | fixed |
 | [The members of an ensemble were tracked as time](members-of-an-ensemble-are-tracked-as-time.md) | wrong answer | 1 | fixed |
@@ -143,18 +147,24 @@ Of 1085 bugs, 1043 are fixed and 42 are open.
 | [`.values` mixed old and new chunks](values-mix-old-and-new-chunks.md) | wrong answer | 1 | fixed |
 | [A web server that answers HEAD with 404 gave an empty catalog](web-server-without-head-gives-empty-catalog.md) | wrong answer | 1 | fixed |
 | [A Zarr 2 store on a web server was refused as changed](zarr-2-on-the-web-is-refused-as-changed.md) | broken promise | 1 | fixed |
+| [A compressed Zarr store from the NetCDF library was read as noise](zarr-from-the-netcdf-library-is-read-as-noise.md) | wrong answer | 1 | fixed |
+| [The fill value of a Zarr array replaced the `_FillValue` of its attributes](zarrs-fill-value-replaces-the-attribute.md) | wrong answer | 1 | fixed |
+| [Times of Zarr's own type for dates counted as no times](zarrs-own-dates-are-dropped.md) | wrong answer | 1 | fixed |
 | [A few seconds of 503s failed a job whose store was read by fsspec](503s-fail-a-job-that-fsspec-reads.md) | broken promise | 2 | fixed |
+| [A B-grid without its grid file was put on its nominal axes](a-b-grid-without-its-maps-uses-nominal-axes.md) | wrong answer | 2 | fixed |
 | [A forecast that was older than the script, and was renamed into place, got the old dates](a-forecast-that-is-renamed-into-place-gets-the-old-dates.md) | wrong answer | 2 | fixed |
 | [A replaced forecast got the old dates, if those were no dimension](a-forecast-with-steps-gets-the-old-dates.md) | wrong answer | 2 | fixed |
 | [A grid in which no cell had a position gave an empty catalog](a-grid-without-positions-gives-an-empty-catalog.md) | wrong answer | 2 | fixed |
 | [A script took unchanged input for changed after a job that only one machine had survived](a-job-after-one-survivor-calls-its-input-changed.md) | broken promise | 2 | fixed |
 | [The census ignored dates or a pole that the script had corrected](a-lazy-dataset-gets-the-dates-and-pole-of-its-file.md) | wrong answer | 2 | fixed |
 | [A machine is given the header of an output's earlier edition](a-machine-is-given-the-header-of-an-earlier-edition.md) | wrong answer | 2 | fixed |
+| [A missing value that the type cannot hold masked water](a-mark-that-the-type-cannot-hold-masks-water.md) | wrong answer | 2 | fixed |
 | [The census used the first day's mask for all days, if each had its own file](a-mask-in-daily-files-is-that-of-the-first-day.md) | wrong answer | 2 | fixed |
 | [After `ds.uo * ds.mask`, the census turned velocities twice, or took centimetres for metres](a-masked-dataset-is-turned-twice.md) | wrong answer | 2 | fixed |
 | [A pattern leaves out the files that cannot be listed](a-pattern-loses-the-files-that-cannot-be-listed.md) | wrong answer | 2 | fixed |
 | [A pool gave February's mean as January's, since only its client had the opened Dataset](a-pool-does-not-see-the-dataset-that-was-kept.md) | wrong answer | 2 | fixed |
 | [A pool reads a store in the client's memory as empty](a-pool-reads-a-store-in-the-clients-memory-as-empty.md) | wrong answer | 2 | fixed |
+| [A grid on a projection had the areas of its map](a-projected-grid-has-wrong-areas.md) | wrong answer | 2 | fixed |
 | [A file of h5netcdf that was opened again after a 503 hung its reader](a-repeated-opening-by-h5netcdf-hangs.md) | broken promise | 2 | fixed |
 | [A store that had moved on gave new cells under old months, if time was reduced away](a-replaced-store-passes-once-time-is-reduced-away.md) | wrong answer | 2 | fixed |
 | [A mask that ran the other way was applied by index](a-reversed-mask-is-applied-by-index.md) | wrong answer | 2 | fixed |
@@ -166,6 +176,7 @@ Of 1085 bugs, 1043 are fixed and 42 are open.
 | [A replaced store went unnoticed beneath a graph that was optimized or inlined](an-optimized-graph-hides-its-input.md) | wrong answer | 2 | fixed |
 | [An output store that a callback names and fills is taken for changed input](an-output-store-that-a-callback-names-is-taken-for-input.md) | broken promise | 2 | fixed |
 | [A large array on a web server was not watched](brief-404s-become-land-in-a-large-web-store.md) | wrong answer | 2 | fixed |
+| [Tracks ran across gaps in CDO's absolute times](cdos-absolute-times-have-no-gaps.md) | wrong answer | 2 | fixed |
 | [Beside a cluster of Dask, the census copied a store that was away as land](census-beside-a-dask-cluster-copies-land.md) | wrong answer | 2 | fixed |
 | [The census of a lazy Dataset took masked land for water](census-copy-drops-the-mask-of-dask.md) | wrong answer | 2 | fixed |
 | [A seam was missed if the sampled rows lacked coordinates](census-misses-a-seam-outside-its-sample.md) | wrong answer | 2 | fixed |
@@ -193,10 +204,12 @@ Of 1085 bugs, 1043 are fixed and 42 are open.
 | [A corrected file with its old size and time was mixed with the old one](input-of-the-same-size-and-time-is-mixed.md) | wrong answer | 2 | fixed |
 | [Input that xarray or Zarr read after loading could change unseen](input-that-its-library-reads-after-loading-is-mixed.md) | wrong answer | 2 | fixed |
 | [A replaced store or file that only its own library can read got the old dates](input-that-the-engine-cannot-read-gets-the-old-dates.md) | wrong answer | 2 | fixed |
+| [Input without any sea gave an empty catalog](input-without-sea-gives-an-empty-catalog.md) | wrong answer | 2 | fixed |
 | [Maps with an axis of time gave way to MOM5's nominal axes](maps-with-a-time-axis-give-way-to-nominal-axes.md) | wrong answer | 2 | fixed |
 | [An anomaly had the mean of one version of a store and the cells of another](mean-before-the-job-is-of-another-version.md) | wrong answer | 2 | fixed |
 | [`--measure` refused a map that the grid file had too](measure-refuses-a-map-in-several-files.md) | broken promise | 2 | fixed |
 | [`ModelGrid` took the north fold for an edge](model-grid-takes-the-fold-for-an-edge.md) | wrong answer | 2 | fixed |
+| [A field that `ncpdq` had packed with a fill value of NaN lost its land, or all its values](ncpdq-packs-a-fill-of-nan.md) | wrong answer | 2 | fixed |
 | [A replaced store was read under the dates that xarray had loaded](new-cells-get-the-old-dates.md) | wrong answer | 2 | fixed |
 | [`bw.census` returned dates of other calendars as Gregorian](other-calendars-are-returned-as-gregorian.md) | wrong answer | 2 | fixed |
 | [What xarray's outer join had padded with NaN was land to the census](outer-join-of-files-drops-eddies.md) | wrong answer | 2 | fixed |
@@ -210,6 +223,7 @@ Of 1085 bugs, 1043 are fixed and 42 are open.
 | [The census took months for levels, and depth for x or for time](the-census-takes-axes-for-what-they-say-they-are-not.md) | wrong answer | 2 | fixed |
 | [The census took land for water in a NetCDF file of `compute`](the-census-takes-land-for-water-in-a-file-of-compute.md) | wrong answer | 2 | fixed |
 | [The check for a replaced remote file hung for ever after a 503](the-check-for-a-replaced-file-hangs-after-a-503.md) | hang | 2 | fixed |
+| [The maps that a field names were passed over](the-maps-that-a-field-names-are-passed-over.md) | wrong answer | 2 | fixed |
 | [`tracks` scaled a packed catalog twice](tracks-scales-a-packed-catalog-twice.md) | wrong answer | 2 | fixed |
 | [`u` and `v` of different regions were paired](u-and-v-of-different-regions-are-paired.md) | wrong answer | 2 | fixed |
 | [An unsigned coordinate was read as signed](unsigned-coordinate-is-read-as-signed.md) | wrong answer | 2 | fixed |
@@ -218,6 +232,7 @@ Of 1085 bugs, 1043 are fixed and 42 are open.
 | [A 503 failed the census's copy of a remote file, or a mean before the job](a-503-fails-the-copy-of-a-remote-file.md) | broken promise | 3 | fixed |
 | [A page of links with no length and no `<html>`, which is always cut at one byte, drops snapshots](a-bare-page-that-is-always-cut-drops-snapshots.md) | wrong answer | 3 | fixed |
 | [A Zarr filter with big-endian numbers is refused as an unknown codec](a-big-endian-filter-is-called-an-unknown-codec.md) | lesser fault | 3 | fixed |
+| [A C-grid that is periodic along one axis was refused](a-c-grid-that-is-periodic-along-one-axis-is-refused.md) | broken promise | 3 | fixed |
 | [A C-grid gets other coordinates once no file that the census sees has the maps of its cells](a-c-grid-without-the-maps-of-its-cells-gets-other-coordinates.md) | wrong answer | 3 | fixed |
 | [A callback could read days of a growing remote store that another had not seen](a-callback-reads-days-that-another-did-not-see.md) | wrong answer | 3 | fixed |
 | [A census in another thread ended the watch of this one's copy](a-census-in-another-thread-ends-the-watch.md) | wrong answer | 3 | fixed |
@@ -243,17 +258,20 @@ Of 1085 bugs, 1043 are fixed and 42 are open.
 | [A map in radians was refused as a second longitude](a-map-in-radians-is-refused-as-a-second-longitude.md) | broken promise | 3 | fixed |
 | [The census used the first day's mask for all days, if it lay in other files than u](a-mask-in-other-daily-files-is-that-of-the-first-day.md) | wrong answer | 3 | fixed |
 | [A mask of 0 and 255 gave an empty catalog](a-mask-of-0-and-255-gives-an-empty-catalog.md) | wrong answer | 3 | fixed |
+| [A new or remote store is refused if the script has changed its dates and let go of the Dataset](a-new-store-with-dates-of-the-scripts-own-is-refused.md) | broken promise | 3 | fixed |
 | [A pool called every sharded Zarr array of bytes or booleans replaced](a-pool-calls-a-sharded-store-of-bytes-replaced.md) | broken promise | 3 | fixed |
 | [After a recovery, a step read the cells that a later step had written](a-recovery-reads-what-the-job-has-overwritten.md) | wrong answer | 3 | fixed |
 | [A remote store that a package opened for a callback was not watched](a-remote-store-that-a-package-opens-is-not-watched.md) | wrong answer | 3 | fixed |
 | [A remote store that only a callback opened was refused if it grew](a-remote-store-that-grows-under-a-callback-is-refused.md) | broken promise | 3 | fixed |
 | [A remote store that only a callback opened could change or lose chunks](a-remote-store-that-only-a-callback-opens-is-not-watched.md) | wrong answer | 3 | fixed |
+| [A replaced store passes if the script has reduced its dates away, and kept nothing that has them](a-replaced-store-passes-if-nothing-remembers-its-dates.md) | unnoticed change | 3 | fixed |
 | [A selection of times misses a misplaced file of a long record](a-selection-of-times-misses-a-misplaced-file.md) | wrong answer | 3 | fixed |
 | [The census of one snapshot of a store that has depth first took its levels for snapshots](a-snapshot-of-a-file-with-depth-first-takes-depth-for-time.md) | wrong answer | 3 | fixed |
 | [A store that was opened before Blockwork was imported can get its old dates](a-store-opened-before-the-import-is-judged-by-its-dates.md) | wrong answer | 3 | fixed |
 | [A store that a callback opened again was not watched](a-store-that-a-callback-opens-again-is-not-watched.md) | wrong answer | 3 | fixed |
 | [A store that only Zarr reads got its old dates if it was opened before the import](a-store-with-a-token-that-was-opened-before-the-import-gets-old-dates.md) | wrong answer | 3 | fixed |
 | [The census refused a remote store that has only consolidated metadata](a-store-with-only-consolidated-metadata-is-refused.md) | broken promise | 3 | fixed |
+| [A swath was refused with the wrong remedy](a-swath-is-refused-with-the-wrong-remedy.md) | broken promise | 3 | fixed |
 | [A track with a missing time has a speed of almost 0](a-track-with-a-missing-time-has-a-speed.md) | wrong answer | 3 | fixed |
 | [A velocity that was named alone got the partner of another](a-velocity-named-alone-gets-the-partner-of-another.md) | wrong answer | 3 | fixed |
 | [A pattern on a web server dropped files whose names have a colon](a-web-pattern-drops-names-with-colons.md) | wrong answer | 3 | fixed |
@@ -264,9 +282,11 @@ Of 1085 bugs, 1043 are fixed and 42 are open.
 | [A Zarr array that one host filled and another read was refused as changed](an-array-that-another-host-fills-is-refused.md) | broken promise | 3 | fixed |
 | [A writable memory map that is handed on can change unseen after loading](an-array-that-is-open-for-writing-can-change-after-loading.md) | wrong answer | 3 | fixed |
 | [A Zarr array with `#` or `%` in its name was not found on a web server](an-array-whose-name-needs-escaping-is-not-found-on-the-web.md) | broken promise | 3 | fixed |
+| [An axis whose coordinate could not be read counted as one without](an-unreadable-axis-counts-as-none.md) | wrong answer | 3 | fixed |
 | [With an untested version of xarray, a job lost the masks of Dask's chunks](an-untested-xarray-drops-the-mask-of-dask.md) | wrong answer | 3 | fixed |
 | [Another calendar or a stacked axis raised an error on a new store](another-calendar-or-a-stacked-axis-crashes-the-comparison.md) | crash | 3 | fixed |
 | [Appended hours are stored as fractions of the record's days](appended-hours-are-stored-as-fractions-of-days.md) | wrong answer | 3 | fixed |
+| [Marks, packings and signs of an unexpected form were dropped](attributes-of-unexpected-types-are-dropped.md) | wrong answer | 3 | fixed |
 | [A NetCDF-4 file with a backslash in its path was called damaged](backslash-in-a-path-makes-a-file-damaged.md) | broken promise | 3 | fixed |
 | [Callbacks that open a growing remote store can see it at two lengths](callbacks-see-a-growing-store-at-two-lengths.md) | wrong answer | 3 | fixed |
 | [A stagger, or another region, was missed if the sampled rows lacked coordinates](census-misses-a-stagger-outside-its-sample.md) | wrong answer | 3 | fixed |
@@ -274,6 +294,7 @@ Of 1085 bugs, 1043 are fixed and 42 are open.
 | [Chunks that are away are land, in a store that only a callback names](chunks-of-a-store-that-the-job-does-not-know-are-land.md) | wrong answer | 3 | fixed |
 | [The census refuses clipped velocities as packed land](clipped-jets-are-refused-as-land.md) | broken promise | 3 | fixed |
 | [Dates that xarray had decoded more coarsely were refused as replaced](coarsely-decoded-dates-are-refused-as-replaced.md) | broken promise | 3 | fixed |
+| [The calendars and epochs of some models gave no dates, or wrong ones](dates-of-models-are-dropped.md) | wrong answer | 3 | fixed |
 | [Eastward velocities are taken to point along x, on a projection that the file does not name](eastward-velocities-on-a-projection-without-maps-are-not-turned.md) | wrong answer | 3 | fixed |
 | [A field without levels crashed the census](field-without-levels-crashes-the-census.md) | crash | 3 | fixed |
 | [The census refused axes and masks that were in order](harmless-axes-are-refused-as-misplaced.md) | broken promise | 3 | fixed |
@@ -309,7 +330,9 @@ Of 1085 bugs, 1043 are fixed and 42 are open.
 | [`tracks` refuses a CSV with ids such as 3.0, or with empty rows](tracks-refuses-a-csv-with-real-ids-or-empty-rows.md) | lesser fault | 3 | fixed |
 | [`link/../x.nc` named another file than it does for the system](two-dots-after-a-link-name-another-file.md) | wrong answer | 3 | fixed |
 | [Uneven levels, of which one was empty, were refused as an outer join](uneven-levels-are-taken-for-an-outer-join.md) | broken promise | 3 | fixed |
+| [A file that has only a height got the wrong advice](a-file-of-heights-gets-the-wrong-advice.md) | wrong message | 4 | fixed |
 | [An array of a Zarr store is dropped if it lies behind a link that leads nowhere](a-zarr-array-behind-a-dead-link-is-dropped.md) | wrong answer | 4 | fixed |
+| [Unknown settings and extensions of Zarr were replaced by defaults](settings-of-zarr-3-get-defaults.md) | wrong answer | 4 | fixed |
 | [Python read another object in place of one whose key has brackets](a-url-with-brackets-is-expanded-twice.md) | wrong answer | 5 | fixed |
 
 ## A file is replaced only if a job wrote it, and all outputs are published or none
@@ -440,16 +463,10 @@ Of 1085 bugs, 1043 are fixed and 42 are open.
 
 | bug | kind | rank | state |
 | --- | --- | --- | --- |
-| [A pool computes afresh what the client has in a cache](a-pool-computes-what-the-client-has-cached.md) | wrong answer | 3 | open |
-| [A pool misses a setting that is read indirectly, if its module also holds other state](a-pool-misses-a-setting-beside-a-large-table.md) | wrong answer | 3 | open |
-| [A set of strings that a callback makes itself has another order on a pool, and in a resume](a-set-that-a-callback-makes-has-another-order.md) | unnoticed change | 3 | open |
-| [An undeclared file that is edited during a launch is not noticed](an-undeclared-file-that-is-edited-during-a-launch-is-not-noticed.md) | unnoticed change | 3 | open |
-| [A resume confuses two jobs with one fingerprint if the program skips the first](jobs-with-one-fingerprint-are-confused-if-one-is-skipped.md) | wrong answer | 3 | open |
 | [A call on the lazy result of one whose output is Zarr in a bucket is not closed](a-call-on-a-result-in-a-bucket-is-not-closed.md) | broken promise | 4 | open |
-| [A call on variables in the order of a set is not resumed](a-call-on-variables-in-the-order-of-a-set-is-not-resumed.md) | broken promise | 4 | open |
-| [A resume takes an unchanged job of some loops for another](a-resume-takes-a-job-of-some-loops-for-another.md) | broken promise | 4 | open |
 | [Machines with `--peers` refuse a job that began on one, if its input is on a local disk](peers-refuse-a-job-that-began-on-one-machine.md) | broken promise | 4 | open |
 | [A call on a variable in a NetCDF group counts as your own code](a-netcdf-group-passes-for-own-code.md) | lesser fault | 5 | open |
+| [An undeclared file that is edited during a launch is not noticed](an-undeclared-file-that-is-edited-during-a-launch-is-not-noticed.md) | unnoticed change | 3 | no fix is possible |
 | [Only one machine knew which file a finished job had read, and another gave the old result](a-finished-jobs-notes-were-known-to-one-machine.md) | wrong answer | 1 | fixed |
 | [A resume gives a job the result of one that the script has skipped](a-job-gets-the-result-of-a-skipped-one.md) | wrong answer | 1 | fixed |
 | [A machine whose ledger is mounted late passes for one of the first launch](a-late-mount-gives-the-ticket-of-the-first-launch.md) | wrong answer | 1 | fixed |
@@ -563,8 +580,10 @@ Of 1085 bugs, 1043 are fixed and 42 are open.
 | [A package's own start time was taken for a setting](a-packages-own-start-time-is-taken-for-a-setting.md) | broken promise | 3 | fixed |
 | [A pool adds the cells of a strided array in another order](a-pool-adds-a-strided-array-in-another-order.md) | wrong answer | 3 | fixed |
 | [A pool compiles a function of Numba with other values than the client did](a-pool-compiles-a-function-with-other-values.md) | wrong answer | 3 | fixed |
+| [A pool computed afresh what the client had in a cache](a-pool-computes-what-the-client-has-cached.md) | wrong answer | 3 | fixed |
 | [A pool copies a value that a callback compares by its identity](a-pool-copies-a-value-that-is-compared-by-identity.md) | wrong answer | 3 | fixed |
 | [A pool drops an attribute that the script has set on a DataFrame](a-pool-drops-an-attribute-of-a-table.md) | wrong answer | 3 | fixed |
+| [A pool missed a setting that was read indirectly, if its module also held other state](a-pool-misses-a-setting-beside-a-large-table.md) | wrong answer | 3 | fixed |
 | [A pool refuses a subclass of DataFrame that has `_metadata`](a-pool-refuses-a-subclass-of-dataframe.md) | broken promise | 3 | fixed |
 | [A pool softens a hard mask](a-pool-softens-a-hard-mask.md) | wrong answer | 3 | fixed |
 | [On a busy host, a returning machine's report still stopped a sound C++ job](a-question-to-the-trials-that-comes-in-parts-stops-a-sound-job.md) | broken promise | 3 | fixed |
@@ -584,6 +603,7 @@ Of 1085 bugs, 1043 are fixed and 42 are open.
 | [A set has another type on a pool](a-set-has-another-type-on-a-pool.md) | wrong answer | 3 | fixed |
 | [A set in a wrapped or fused task of Dask has another order on a pool](a-set-in-a-wrapped-task-has-another-order-on-a-pool.md) | wrong answer | 3 | fixed |
 | [A set in an array's attributes, or among a task's arguments, has another order](a-set-in-attributes-or-in-a-graph-has-another-order.md) | wrong answer | 3 | fixed |
+| [A set of strings that a callback makes itself has another order on a pool, and in a resume](a-set-that-a-callback-makes-has-another-order.md) | unnoticed change | 3 | fixed |
 | [A C++ job of half a second took over ten](a-short-cpp-job-waits-for-needless-trials.md) | broken promise | 3 | fixed |
 | [An unchanged C++ job that is not deterministic can still be refused](a-step-that-repeats-a-rare-value-is-refused.md) | broken promise | 3 | fixed |
 | [A resume mixes two captured values, or refuses an unchanged job, if a callback needs a link that it makes](a-trial-does-not-find-the-link-that-it-made.md) | wrong answer | 3 | fixed |
@@ -594,6 +614,7 @@ Of 1085 bugs, 1043 are fixed and 42 are open.
 | [A machine took an old index from the ledger, and passed the old result for its own](finished-job-is-judged-by-an-old-index.md) | wrong answer | 3 | fixed |
 | [`--from-start` mixed old and new if the first launcher died just before it could obey](from-start-mixes-old-and-new-if-the-first-launcher-dies.md) | wrong answer | 3 | fixed |
 | [Input in a hidden folder of the home directory was missed](input-in-a-hidden-folder-is-missed.md) | wrong answer | 3 | fixed |
+| [A resume confuses two jobs with one fingerprint if the program skips the first](jobs-with-one-fingerprint-are-confused-if-one-is-skipped.md) | wrong answer | 3 | fixed |
 | [`run` raised if a callback named a masked array of records](masked-table-crashes-run.md) | crash | 3 | fixed |
 | [A job's notes grew with each temporary file of its callbacks](notes-grow-with-each-temporary-file.md) | broken promise | 3 | fixed |
 | [A machine's notes of work that had been dropped stopped a sound job](notes-of-dropped-work-stop-a-sound-job.md) | broken promise | 3 | fixed |
@@ -605,6 +626,7 @@ Of 1085 bugs, 1043 are fixed and 42 are open.
 | [`--unchanged` did not last after a refusal for a file in the script's new directory](unchanged-does-not-last-in-a-new-working-directory.md) | broken promise | 3 | fixed |
 | [`--unchanged` took a time that grew with the square of a job's files](unchanged-takes-the-square-of-the-files.md) | hang | 3 | fixed |
 | [Notes that could not be read passed for none](unreadable-notes-pass-for-none.md) | wrong answer | 3 | fixed |
+| [A call on variables in the order of a set is not resumed](a-call-on-variables-in-the-order-of-a-set-is-not-resumed.md) | broken promise | 4 | fixed |
 | [A callback that names a delayed value of Dask fails its job](a-callback-that-names-a-delayed-value-fails.md) | crash | 4 | fixed |
 | [A declared file that changes under a job is not named](a-changed-declared-file-is-not-named.md) | broken promise | 4 | fixed |
 | [A loop's variable that holds itself fails the job](a-loops-variable-that-holds-itself-fails-the-job.md) | crash | 4 | fixed |
@@ -612,19 +634,20 @@ Of 1085 bugs, 1043 are fixed and 42 are open.
 | [A pool adds the cells of sliding windows in another order](a-pool-adds-sliding-windows-in-another-order.md) | wrong answer | 4 | fixed |
 | [A pool gives other last bits for a field of a packed record](a-pool-aligns-a-field-of-a-packed-record.md) | broken promise | 4 | fixed |
 | [A pool fails on a cached property, `singledispatch`, `numba.vectorize` or a query](a-pool-fails-on-some-ordinary-python.md) | broken promise | 4 | fixed |
+| [A pool read the new file, if a module held the old one open](a-pool-reads-a-replaced-file-that-a-module-holds.md) | wrong answer | 4 | fixed |
 | [A pool refuses a helper that Numba has compiled for a caller outside the job](a-pool-refuses-a-helper-that-was-compiled-for-another-caller.md) | broken promise | 4 | fixed |
+| [A resume takes an unchanged job of some loops for another](a-resume-takes-a-job-of-some-loops-for-another.md) | broken promise | 4 | fixed |
+| [A pool compiled a function anew whose returned constant had changed](a-pool-compiles-another-returned-constant.md) | wrong answer | 5 | fixed |
 
 ## A program is stopped and resumed as a whole, also under Slurm
 
 | bug | kind | rank | state |
 | --- | --- | --- | --- |
-| [A resumed script's own code reads ahead in a record that it has extended](a-resumed-script-reads-ahead-in-a-record-of-compute.md) | wrong answer | 2 | open |
 | [SIGTERM to every process loses the work since the last commit if callbacks run programs](sigterm-to-every-process-loses-work-if-callbacks-run-programs.md) | broken promise | 2 | open |
 | [On separate machines, a script cannot be resumed if a job has written what it read from a record between two appends](a-job-that-writes-between-two-appends-is-not-resumed.md) | broken promise | 4 | open |
-| [A resume is refused although its call has read only the old part of a record](a-resume-that-reads-only-the-old-part-is-refused.md) | broken promise | 4 | open |
 | [A machine that stalls through a job which uses a path again does not rejoin](an-overtaken-machine-does-not-rejoin.md) | broken promise | 4 | open |
 | [A script whose appends draw one map cannot be resumed once that is deleted](a-deleted-map-bars-the-resume-of-a-script-of-appends.md) | broken promise | 5 | open |
-| [A resumed script that has only repeated an early part of a record may not read it](a-resume-that-repeats-an-early-part-is-refused.md) | broken promise | 5 | open |
+| [When a script is run again, its own code reads the file that a later line has replaced](own-code-reads-a-file-that-a-later-job-has-replaced.md) | wrong answer | 4 | no fix is possible |
 | [A stalled writer of a dropped start replaced the output](a-stalled-writer-of-a-dropped-start-replaces-the-output.md) | wrong answer | 1 | fixed |
 | [The resume that nodes advised ran a program's first job on the commit of its second](advised-resume-of-a-later-job-runs-the-first-on-its-commit.md) | wrong answer | 1 | fixed |
 | [A new run was given the results in an earlier run's `--jobs-dir`](an-old-jobs-dir-feeds-a-new-run.md) | wrong answer | 1 | fixed |
@@ -660,6 +683,7 @@ Of 1085 bugs, 1043 are fixed and 42 are open.
 | [On separate machines, a resume did not check the census's map, nor some outputs of `bw.reduce`](a-resume-on-nodes-passes-over-files-that-are-written-whole.md) | wrong answer | 2 | fixed |
 | [A resumed append returns the rows of other files](a-resumed-append-returns-the-rows-of-another-branch.md) | wrong answer | 2 | fixed |
 | [A resumed script computes from a record that it extended later](a-resumed-script-reads-a-record-that-is-ahead.md) | wrong answer | 2 | fixed |
+| [A resumed script's own code reads ahead in a record that it has extended](a-resumed-script-reads-ahead-in-a-record-of-compute.md) | wrong answer | 2 | fixed |
 | [On separate machines, an output that a resume wrote again stranded the job that read it](a-rewritten-output-strands-a-job-on-nodes.md) | lost data | 2 | fixed |
 | [A script that was started again on new stores exited with 0, though its last output was gone](a-script-exits-with-0-without-its-last-output.md) | broken promise | 2 | fixed |
 | [A script that stops just after an append is not resumed](a-script-is-not-resumed-just-after-an-append.md) | broken promise | 2 | fixed |
@@ -782,8 +806,10 @@ Of 1085 bugs, 1043 are fixed and 42 are open.
 | [A finished append is taken for the same call further on](a-finished-append-is-taken-for-a-later-idle-one.md) | broken promise | 4 | fixed |
 | [A machine that is paused inside `compute(append_dim=)` quits, with false advice](a-machine-that-is-paused-inside-an-append-quits.md) | broken promise | 4 | fixed |
 | [A new machine is told to resume a store that holds no job](a-new-machine-is-told-to-resume-a-store-that-holds-no-job.md) | broken promise | 4 | fixed |
+| [A resume is refused although its call has read only the old part of a record](a-resume-that-reads-only-the-old-part-is-refused.md) | broken promise | 4 | fixed |
 | [A script whose appends draw a map cannot be resumed](a-script-whose-appends-draw-a-map-is-not-resumed.md) | broken promise | 4 | fixed |
 | [Nodes that were killed just after an append are refused their own command](the-same-command-is-refused-just-after-an-append.md) | broken promise | 4 | fixed |
+| [A resumed script that has only repeated an early part of a record may not read it](a-resume-that-repeats-an-early-part-is-refused.md) | broken promise | 5 | fixed |
 
 ## No other account, and no input file, runs code as the user
 
@@ -952,10 +978,8 @@ Of 1085 bugs, 1043 are fixed and 42 are open.
 
 | bug | kind | rank | state |
 | --- | --- | --- | --- |
-| [`apply` weights a frequency by gaps that it counts, if the function masks the land again](a-frequency-with-masked-land-is-weighted-by-gaps.md) | wrong answer | 3 | open |
 | [`groupby_bins` fails on a block of `apply` whose values all lie beyond the bins](groupby-bins-fails-on-a-block-beyond-the-bins.md) | broken promise | 3 | open |
 | [HDF5 crashes if a large NetCDF file with text is opened beside a lazy result](hdf5-crashes-if-a-file-with-text-is-opened-twice.md) | crash | 3 | open |
-| [The census measures a masked variable whose files have different units](a-masked-variable-is-measured-in-mixed-units.md) | wrong answer | 5 | open |
 | [`combine=operator.add` kept only the years that all blocks had](a-combining-function-drops-labels.md) | wrong answer | 1 | fixed |
 | [A step of Dask that was named `transpose` was left out](a-dask-step-named-transpose-is-skipped.md) | wrong answer | 1 | fixed |
 | [A death changes the last digits of sums over an array whose axes were moved](a-death-changes-the-bits-of-a-transposed-state.md) | wrong answer | 1 | fixed |
@@ -986,6 +1010,8 @@ Of 1085 bugs, 1043 are fixed and 42 are open.
 | [A long lazy formula takes several times `--memory`](a-long-formula-outgrows-the-memory.md) | crash | 2 | fixed |
 | [`apply` weighted the mean of a box by gaps outside it](a-mean-of-a-box-is-weighted-by-gaps-outside-it.md) | wrong answer | 2 | fixed |
 | [`apply` weighted the mean of some days by all the days of their block](a-mean-of-some-days-is-weighted-by-all-of-a-block.md) | wrong answer | 2 | fixed |
+| [A merged value that a loop carries keeps its first value](a-merge-that-is-carried-around-a-loop-is-stale.md) | wrong answer | 2 | fixed |
+| [A block that gives NaN hides the maximum](a-nan-hides-the-maximum.md) | wrong answer | 2 | fixed |
 | [A file that the script had just written was refused as replaced](a-new-file-is-refused-as-replaced.md) | broken promise | 2 | fixed |
 | [After a reduction by Dask, masked land counted as 0 or as its fill value](a-reduction-by-dask-loses-the-mask.md) | wrong answer | 2 | fixed |
 | [A job over a filter that was applied many times never starts](a-repeated-lazy-filter-never-starts.md) | hang | 2 | fixed |
@@ -1041,6 +1067,7 @@ Of 1085 bugs, 1043 are fixed and 42 are open.
 | [A chunk that is larger than Dask says is cut](a-chunk-that-is-larger-than-dask-says-is-cut.md) | wrong answer | 3 | fixed |
 | [In C++, the library read freed memory if a callback returned a `const Array`](a-const-array-from-a-callback-dangles.md) | wrong answer | 3 | fixed |
 | [A script crashed or hung if it had dropped an open Dataset of netCDF4](a-dropped-netcdf-file-is-closed-on-another-thread.md) | crash | 3 | fixed |
+| [`apply` weighted a frequency by gaps that it counts, if the function masked the land again](a-frequency-with-masked-land-is-weighted-by-gaps.md) | wrong answer | 3 | fixed |
 | [A `bw.Job` that its own callbacks name is never freed](a-job-that-its-callbacks-name-is-never-freed.md) | lesser fault | 3 | fixed |
 | [Fields were matched upside down if their 1-D latitude was no index](a-latitude-that-is-no-index-is-matched-upside-down.md) | wrong answer | 3 | fixed |
 | [A merge of arrays in days cut off hours](a-merge-of-arrays-truncates-durations.md) | wrong answer | 3 | fixed |
@@ -1111,6 +1138,7 @@ Of 1085 bugs, 1043 are fixed and 42 are open.
 | [Two of many blocks drew the same numbers from NumPy's global generator](two-of-many-blocks-draw-the-same-numbers.md) | wrong answer | 3 | fixed |
 | [A lazy result decoded coordinates that had gone in as numbers](undecoded-times-break-the-lazy-result.md) | broken promise | 3 | fixed |
 | [A step held the 2-D coordinates of every DataArray in a callback's list](a-list-of-days-loads-all-their-maps.md) | broken promise | 4 | fixed |
+| [The census read a renamed variable whose files had different units](a-renamed-variable-is-read-in-mixed-units.md) | wrong answer | 4 | fixed |
 | [A returned map of dates was a second early, and had the epoch for NaT](a-returned-map-of-dates-loses-its-gaps.md) | wrong answer | 4 | fixed |
 | [The census of a slice measured a variable whose files had different units](a-slice-measures-a-variable-in-mixed-units.md) | wrong answer | 4 | fixed |
 | [An append returned dates a few hundred nanoseconds off](an-append-returns-dates-a-few-nanoseconds-off.md) | lesser fault | 4 | fixed |
@@ -1121,6 +1149,8 @@ Of 1085 bugs, 1043 are fixed and 42 are open.
 | [Among fewer than eight drifters, the jump of one makes a hole](one-of-a-few-drifters-makes-a-hole.md) | wrong answer | 4 | fixed |
 | [`open_labels` fails on modern dates that count from an early epoch](open-labels-fails-on-an-early-epoch.md) | broken promise | 4 | fixed |
 | [`bw.tracks` fails on times that xarray cannot decode](tracks-fails-on-times-that-xarray-cannot-decode.md) | broken promise | 4 | fixed |
+| [The census measured a masked variable whose files had different units](a-masked-variable-is-measured-in-mixed-units.md) | wrong answer | 5 | fixed |
+| [`reduce` named its groups `time.month`, and not `month`](reduce-names-its-groups-time-month.md) | lesser fault | 5 | fixed |
 
 ## Others
 

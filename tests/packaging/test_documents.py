@@ -43,8 +43,8 @@ def test_the_journal_lists_each_of_its_pages():
 
 
 def test_the_known_issues_are_the_open_bugs_and_name_their_tests():
-    section = (ROOT / "README.md").read_text().partition("\n## Known issues\n")[2].partition("\n## ")[0]
-    listed = dict(re.findall(r"\]\(journal/bugs/([\w-]+\.md)\).*`(?:\w+\.)?(\w+)` \|$", section, re.MULTILINE))
+    section = (ROOT / "docs/known-issues.md").read_text().partition("\n## Open bugs\n")[2].partition("\n## ")[0]
+    listed = dict(re.findall(r"\]\(\.\./journal/bugs/([\w-]+\.md)\).*`(?:\w+\.)?(\w+)` \|$", section, re.MULTILINE))
     pages = (ROOT / "journal/bugs").glob("*.md")
     assert set(listed) == {page.name for page in pages if re.search(r"Rank: \d\. State: open", page.read_text())}
     sources = [*(ROOT / "tests").rglob("test_*.py"), *(ROOT / "tests").rglob("*_test.cpp")]

@@ -621,10 +621,10 @@ ARGUMENTS = {
     bw.top: dict(CALL, k=ONE_OR_TWO),
 }
 # These change no answer; or they start no job; or it is the census, whose cases are in test_census_in_process.py.
-# Those of a job's name are in test_skipped_jobs.py.
+# Those of a job's name are in test_skipped_jobs.py, and `update` has a test of its own below.
 WITHOUT_STEPS = {"block_memory", "leave_out_of_fingerprint", "like", "name_steps", "placement_hints", "record_settings",
                  "run", "self_contained", "slide", "arguments", "census", "connect", "faces_to_cells", "open",
-                 "open_dataset", "open_labels", "name", "may_differ", "write_by_rename"}
+                 "open_dataset", "open_labels", "name", "may_differ", "write_by_rename", "update"}
 
 
 def test_every_argument_of_every_step_has_a_case():
@@ -678,6 +678,23 @@ def identity_with(function, arguments):
                 job.merge(int, max)
         job.run()
     return launched.value.args
+
+
+def test_both_merges_of_an_update_count(monkeypatch):
+    def launch(job, options, identity, *_):
+        raise Launched(identity)
+
+    def identity(carried, value):
+        job = bw.Job(blocks=2)
+        job.load(lambda: 0)
+        merges = [job.merge(int, max) for _ in range(3)]
+        job.update(merges[carried], merges[value])
+        with pytest.raises(Launched) as launched:
+            job.run()
+        return launched.value.args
+
+    monkeypatch.setattr(bw.Job, "_launch", launch)
+    assert identity(0, 1) == identity(0, 1) not in (identity(0, 2), identity(2, 1))
 
 
 @pytest.mark.parametrize("function", [one for one, cases in ARGUMENTS.items() if cases],
