@@ -50,7 +50,13 @@ class Pauses : public Checker {
     expect(!coordinator_status.missing.empty() || !coordinator_status.no_room.empty() ||
                !coordinator_status.full_stores.empty(),
            "the job is paused and names no blocks");
-    expect(coordinator_status.no_room.empty() || truth_.faults.has_struck("full-disk"),
+    // The wait for a store that can take the lasting copy is also for one that fails or stalls.
+    const bool may_lack_room_for_copy =
+        !coordinator_status.missing.empty() && world_.settings.has_lasting_place &&
+        (world_.events().contains("store-failing") || truth_.faults.has_struck("hung-disk") ||
+         truth_.faults.has_struck("slow-disk"));
+    expect(coordinator_status.no_room.empty() || truth_.faults.has_struck("full-disk") ||
+               may_lack_room_for_copy,
            "the job waits for room, though no disk has been full");
     for (const MachineId machine : coordinator_status.full_stores) {
       expect(disk_of(machine).last_refusal().has_value(),
