@@ -51,6 +51,7 @@ void bind_map_layout(nb::module_& module);
 void bind_model_grids(nb::module_& module);
 void bind_particles(nb::module_& module);
 void bind_persistence(nb::module_& module);
+void bind_references(nb::module_& module);
 nb::class_<Job> bind_plan(nb::module_& module);
 void bind_merges(nb::module_& module, nb::class_<Job>& job);
 void bind_outputs(nb::module_& module, nb::class_<Job>& job);

@@ -69,6 +69,7 @@ NB_MODULE(_engine, module) {
              [](const std::string& reason) { bw::detail::report_failed_start(reason); });
   engine::bind_datasets(module);
   engine::bind_description(module);
+  engine::bind_references(module);
   engine::bind_fields(module);
   engine::bind_grid(module);
   engine::bind_model_grids(module);

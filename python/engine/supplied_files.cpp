@@ -8,7 +8,6 @@
 
 #include "attributes.hpp"
 #include "fields.hpp"
-#include "io/references/references.hpp"
 #include "io/supplied_file.hpp"
 
 namespace engine {
@@ -75,9 +74,6 @@ void bind_supplied_files(nb::module_& module) {
       .def_static("stored_in", &Supplier::stored_in)
       .def_static("computed", computed);
   module.def("supplied_file", supplied_file).def("dataset_of", &bw::Dataset::of);
-  module.def("keep_references", [](const std::string& path, const std::string& json) {
-    bw::io::keep_references(path, json);
-  });
 }
 
 }  // namespace engine

@@ -21,7 +21,7 @@ WRITERS = {
     "deltas": lambda table, path: table.to_parquet(path, compression="zstd", use_dictionary=False,
                                                    column_encoding=DELTAS),
     "as for Spark": lambda table, path: table.to_parquet(path, use_deprecated_int96_timestamps=True, version="1.0"),
-    "days": lambda table, path: table.assign(date=table.date.dt.date).to_parquet(path),
+    "days": lambda table, path: table.assign(time=table.time.dt.date).to_parquet(path),
     "fastparquet": lambda table, path: table.to_parquet(path, engine="fastparquet", index=False),
     "polars": lambda table, path: pl.from_pandas(table).write_parquet(path),
     "duckdb": lambda table, path: duckdb.from_df(table).write_parquet(str(path)),

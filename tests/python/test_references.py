@@ -10,10 +10,11 @@ import numpy as np
 import pytest
 import xarray as xr
 from fsspec.implementations.reference import LazyReferenceMapper
-from harness import blockwork
+from harness import BLOCKWORK, blockwork, words
 from kerchunk.combine import MultiZarrToZarr
 from kerchunk.hdf import SingleHdf5ToZarr
 from kerchunk.netCDF3 import NetCDF3ToZarr
+from shim import Shim
 from web_server import serving
 
 import blockwork as bw
@@ -84,9 +85,7 @@ def test_references_give_what_their_files_give(references, ocean, jobs, name, en
         with open(file, "r+b") as opened:
             opened.write(bytes(512))
     job = jobs.start("census --machines 3 --processes 1 --window 2 --kill m1@2 -o through_a_death.csv", name)
-    job.may_go_back = True
-    job.outcome()
-    assert any("m1" in json.dumps(note) and "evict" in note["event"] for note in job.events())
+    assert job.outcome()["recoveries"] >= 1
     assert Path("through_a_death.csv").read_text() == expected
     np.testing.assert_array_equal(bw.open(name, "u").values, ocean.u)
 
@@ -214,10 +213,14 @@ def test_a_file_that_has_changed_since_the_opening_is_refused(references, victim
 
 def test_a_resume_needs_the_versions_with_which_the_job_began(references, jobs):
     expected = catalog(*FILES)
-    job = jobs.start("census --machines 2 --processes 1 --window 1 --commit every --freeze m0@6 --freeze m1@6",
-                     "-o late.csv", save(references, "refs.json"))
-    job.wait_for_commit()
+    shim = Shim.create(jobs.folder / "dials")
+    shim.paces_results = True
+    command = words(BLOCKWORK, "census --machines 2 --processes 1 --window 1 --commit every -o late.csv",
+                    save(references, "refs.json"), "--dir", jobs.folder / "job")
+    job = jobs.spawn([*shim.prefix, *command], jobs.folder / "job")
+    job.wait_for(lambda status: status["committed_round"] or shim.allow(1))
     job.kill()
+    assert not os.path.exists("late.csv")
     os.rename(FILES[0], "kept.nc")
     shutil.copy(FILES[1], FILES[0])
     assert jobs.resume(job).wait() == 2 and FILES[0] in jobs.latest.stderr
@@ -240,12 +243,12 @@ def test_one_array_may_lie_in_a_bucket_on_the_web_and_on_disk(references, ocean,
         for name in "refs.json", "refs.parq":
             s3.upload(tmp_path / save(scattered, name), f"s3://bucket/{name}")
             assert catalog(f"s3://bucket/{name}") == catalog(f"{web}/{name}") == expected
-        u = bw.open("refs.json", "u")
-        s3.put(f"s3://bucket/{FILES[3]}", Path(FILES[4]).read_bytes() + bytes(9000))
-        with pytest.raises(bw.BadInput, match=f"{FILES[3]}.*changed"):
-            u[3].values
     assert len(heard) > DAYS // 3
     assert not any(word in one.lower() for one in heard for word in ("authorization", "x-amz"))
+    u = bw.open(save(moved(references, lambda name: f"s3://bucket/{name}"), "refs.json"), "u")
+    s3.put(f"s3://bucket/{FILES[3]}", Path(FILES[4]).read_bytes() + bytes(9000))
+    with pytest.raises(bw.BadInput, match=f"{FILES[3]}.*changed"):
+        u[3].values
 
 
 @pytest.mark.filterwarnings("error:.*cannot be watched")

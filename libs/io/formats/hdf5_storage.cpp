@@ -322,9 +322,24 @@ class Hdf5Dataset {
   Handle properties_;
 };
 
-void open_attributes(hid_t object) {
+// The library tells only by the text of its last error that a message in a header, such as that of
+// a layout or a type, has a version which it does not know. This then sets the release of HDF5.
+void note_newer_release(std::string& release) {
+  const H5E_walk2_t look = [](unsigned, const H5E_error2_t* error, void* found) {
+    const std::string_view text = error->desc != nullptr ? error->desc : "";
+    std::string& newest = *static_cast<std::string*>(found);
+    if (text.find("version number") != std::string_view::npos && text.ends_with(" message"))
+      newest = std::max<std::string>(newest, text.ends_with("layout message") ? "2.0" : "1.12");
+    return 0;
+  };
+  H5Ewalk2(H5E_DEFAULT, H5E_WALK_UPWARD, look, &release);
+}
+
+void try_object(hid_t group, const char* name, std::string& release) {
   const H5A_operator2_t pass = [](hid_t, const char*, const H5A_info_t*, void*) { return 0; };
-  H5Aiterate2(object, H5_INDEX_NAME, H5_ITER_NATIVE, nullptr, pass, nullptr);
+  const Handle object(H5Oopen(group, name, H5P_DEFAULT));
+  if (object < 0 || H5Aiterate2(object, H5_INDEX_NAME, H5_ITER_NATIVE, nullptr, pass, nullptr) < 0)
+    note_newer_release(release);
 }
 
 }  // namespace
@@ -333,38 +348,24 @@ std::optional<Hdf5BTree> find_hdf5_btree(const InputFile& file, const std::strin
   return Hdf5Dataset(Hdf5File(file, nullptr), variable).btree();
 }
 
-// The library tells only by the text of its error that a message in a header, such as that of a
-// layout or a type, has a version which it does not know.
 void refuse_newer_hdf5(const InputFile& file, void* image) {
-  const H5E_auto2_t on_error = [](hid_t stack, void* found) {
-    const auto look = [](unsigned, const H5E_error2_t* error, void* version) -> herr_t {
-      const std::string_view text = error->desc != nullptr ? error->desc : "";
-      if (text.find("version number") != std::string_view::npos && text.ends_with(" message"))
-        *static_cast<const char**>(version) = text.ends_with("layout message") ? "2.0" : "1.12";
-      return 0;
-    };
-    return H5Ewalk2(stack, H5E_WALK_UPWARD, look, found);
-  };
-  const H5L_iterate_t open_object = [](hid_t group, const char* name, const auto* link, void*) {
-    if (link->type != H5L_TYPE_HARD) return 0;
-    const Handle object(H5Oopen(group, name, H5P_DEFAULT));
-    if (object >= 0) open_attributes(object);
+  H5Eset_auto2(H5E_DEFAULT, nullptr, nullptr);
+  const Handle id(open_hdf5(file, image));
+  if (id < 0) return;
+  const H5L_iterate_t visit = [](hid_t group, const char* name, const auto* link, void* found) {
+    if (link->type == H5L_TYPE_HARD) try_object(group, name, *static_cast<std::string*>(found));
     return 0;
   };
-  const char* version = nullptr;
-  H5Eset_auto2(H5E_DEFAULT, on_error, static_cast<void*>(&version));
-  if (const Handle id(open_hdf5(file, image)); id >= 0) {
-    open_attributes(id);
-    H5Lvisit(id, H5_INDEX_NAME, H5_ITER_NATIVE, open_object, nullptr);
-  }
-  H5Eset_auto2(H5E_DEFAULT, nullptr, nullptr);
-  if (version == nullptr) return;
+  std::string release;
+  try_object(id, ".", release);
+  H5Lvisit(id, H5_INDEX_NAME, H5_ITER_NATIVE, visit, &release);
+  if (release.empty()) return;
   refuse(
       file.path(),
       fmt::format("is in the format of HDF5 {} or later, which the HDF5 in this build cannot open; "
                   "give bw.census a Dataset of it, or write it in an earlier format (in h5py, "
                   "libver=\"v110\")",
-                  version));
+                  release));
 }
 
 std::optional<std::uint64_t> digest_of_fixed_width_labels(const InputFile& file, void* image,

@@ -82,7 +82,8 @@ def stacks_under(lazy: Any) -> Iterator[list[Any]]:
     stack = [lazy]
     while hasattr(stack[-1], "array"):
         stack.append(stack[-1].array)
-    yield stack
+    # A backend may give xarray an array of Dask, as kerchunk's does.
+    yield from stacks_under(stack[-1]) if hasattr(stack[-1], "dask") else [stack]
 
 
 def _paths_under(lazy: Any) -> Iterator[str]:

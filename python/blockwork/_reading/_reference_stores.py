@@ -113,7 +113,8 @@ def is_of_references(array: Any) -> bool:
 
 def references_of(array: Any) -> References:
     if id(store := array.store) not in _stores:
-        _stores[id(store)] = _OfFsspec(store) if hasattr(store, "fs") else _OfVirtualiZarr(store)
+        _stores[id(store)] = (_OfFsspec(store) if hasattr(store, "fs") else
+                              _OfVirtualiZarr(store) if is_of_references(array) else References())
         weakref.finalize(store, _stores.pop, id(store))
     return _stores[id(store)]
 

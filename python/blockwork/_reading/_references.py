@@ -1,4 +1,4 @@
-"""Hands the references that fsspec or VirtualiZarr holds in memory to the engine, which reads the chunks that they name.
+"""Hands the references of fsspec, VirtualiZarr or Icechunk to the engine, which reads the chunks that they name.
 
 The engine gets what the script has opened, whether that came from a file or from a dictionary. Each URL is translated
 with the settings of the very file system that would have read it, so no key reaches another server.
@@ -17,8 +17,9 @@ from .. import _engine
 from . import _age, _urls
 from .._errors import BadInput
 from .._fingerprint._identity import is_url
+from ._icechunk import is_of_icechunk, references_of_icechunk
 from ._lazy import NOT_RECOGNISED, require
-from ._reference_stores import inline, references_of
+from ._reference_stores import inline, is_of_references, references_of
 
 SCHEME = "reference://"
 
@@ -64,24 +65,29 @@ def _sources(array: Any) -> list[str]:
         options.get("ref_storage_args") or options.get("target_options") or {})))]
 
 
-def _keep(array: Any) -> str:
+def _as_json(array: Any) -> str:
     from zarr.core.buffer import default_buffer_prototype
 
-    require(name := posixpath.basename(array.path))
+    name = posixpath.basename(array.path)
     documents = {key: inline(one) for key, one in array.metadata.to_buffer_dict(default_buffer_prototype()).items()}
-    text = json.dumps({f"{name}/{key}": one if isinstance(one, str) else [_place_of(array, one[0]), *one[1:]]
+    return json.dumps({f"{name}/{key}": one if isinstance(one, str) else [_place_of(array, one[0]), *one[1:]]
                        for key, one in (documents | references_of(array).chunks(array.path)).items()}, sort_keys=True)
-    path = f"{SCHEME}{hashlib.sha256(text.encode()).hexdigest()[:16]}/{name}"
-    _engine.keep_references(path, text)
-    return path
+
+
+def has_references(array: Any) -> bool:
+    """Whether the engine can reach this Zarr array only through `path_of_references`."""
+    return is_of_references(array) or is_of_icechunk(array)
 
 
 def path_of_references(array: Any) -> str:
     """Under which the engine can open this Zarr array. Raises one of NOT_RECOGNISED if it cannot."""
+    require(name := posixpath.basename(array.path))
     paths = references_of(array).paths
     if array.path not in paths:
         paths[array.path] = None  # so that a failure is not repeated
-        paths[array.path] = _keep(array)
+        text = references_of_icechunk(array) if is_of_icechunk(array) else _as_json(array)
+        paths[array.path] = f"{SCHEME}{hashlib.sha256(text.encode()).hexdigest()[:16]}/{name}"
+        _engine.keep_references(paths[array.path], text)
     require(paths[array.path])
     return str(paths[array.path])
 
@@ -111,6 +117,8 @@ def places_of_references(array: Any) -> list[str]:
 
 def is_old_coordinate(array: Any, name: str) -> bool:
     """Whether the references, and the files that hold this coordinate of the array, are older than the process."""
+    if is_of_icechunk(array):
+        return True  # a snapshot never changes
     with contextlib.suppress(*NOT_RECOGNISED):
         places = _files_of(array, posixpath.join(posixpath.dirname(array.path), name))
         urls = list(filter(is_url, places))

@@ -20,8 +20,8 @@ import numpy as np
 
 from .. import _engine
 from .._errors import BadInput
-from .._fingerprint._identity import stacks_under
-from . import _age, _openings, _reader_process, _stamps, _vouched
+from .._fingerprint._identity import is_url, stacks_under
+from . import _age, _openings, _reader_process, _references, _stamps, _vouched
 from ._layers import has_permutation
 from ._openings import is_zarr, leaves_of
 from ._packing import PACKING
@@ -116,7 +116,7 @@ class _Comparison:
             return
         if labels.name in array.coords and self._is_contradicted(array[labels.name], labels):
             raise _replaced(labels, f". (If it is the script that has changed that coordinate, {_USE_OURS}.)")
-        if not (self._files.is_inspected(labels.leaf) and "://" in labels.path and _age.are_old_objects(
+        if not (self._files.is_inspected(labels.leaf) and is_url(labels.path) and _age.are_old_objects(
                 self._urls_of(labels))):
             raise BadInput(f"nothing shows whether {labels.path} was replaced after xarray had opened it, since it may "
                            f"be newer than this process, and the array no longer has its coordinate {labels.name!r} as "
@@ -130,6 +130,8 @@ class _Comparison:
         names = [*self._files.dims_of(leaf), *(
             name for name in ([] if is_result else self._files.listed_coordinates(leaf))
             if name not in array.coords or array[name].variable._in_memory)]
+        if is_zarr(leaf) and _references.has_references(leaf._array):
+            return [name for name in dict.fromkeys(names) if not _references.is_old_coordinate(leaf._array, name)]
         return [name for name in dict.fromkeys(names) if not is_zarr(leaf) or not self._is_as_opened(
             leaf, f"{os.path.dirname(path)}/{name}", beside=path)]
 

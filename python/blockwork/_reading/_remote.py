@@ -16,7 +16,7 @@ from .._workers import _state
 from . import _reader_process
 from .._errors import BadInput, JobFailed, warn
 from ._reference_stores import digest_of_references, is_of_references
-from ._references import refuse_if_unsound
+from ._references import has_references, refuse_if_unsound
 from ._stamps import GONE, Chunks, Version, header_of, is_other_header, place_of, without_secrets
 from ._xarray import close_at_exit, path_of
 
@@ -96,7 +96,7 @@ class RemoteInput(contextlib.AbstractContextManager):
         if (is_referenced := is_of_references(array)) and not is_watched:
             refuse_if_unsound(array)
         with _refusing(name := without_secrets(name)):
-            is_listed = is_watched and where is array and not is_referenced
+            is_listed = is_watched and where is array and not has_references(array)
             listed_as = (path_of(array), f"{array.path}/") if is_listed else None
             place = self._places.get(key) or _Place(name, pickle_of(where), is_watched, listed_as)
             if not is_watched:

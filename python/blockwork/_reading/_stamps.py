@@ -19,6 +19,7 @@ import urllib.request
 from collections.abc import Callable, Iterable, Iterator, Mapping
 from typing import Any, NamedTuple
 
+from ._reference_stores import digest_of_references, is_of_references
 from ._retries import repeated, repeated_async
 
 Header = tuple[tuple[int, ...], str]
@@ -35,6 +36,7 @@ def header_of(array: Any) -> Header | None:
     if hasattr(array, "metadata"):
         metadata = pickle.loads(pickle.dumps(array.metadata))  # as for a pool, which gives a shard's bytes an order
         layout, attrs = metadata.to_dict() | {"shape": None, "attributes": None}, array.attrs
+        layout |= {"references": digest_of_references(array)} if is_of_references(array) else {}
     elif hasattr(array, "get_array"):  # xarray's, around one of netCDF4 or h5netcdf
         array = array.get_array()
         layout = {"dtype": array.dtype, "dims": getattr(array, "dimensions", None)}
@@ -241,8 +243,9 @@ async def _version_of_key(store: Any, key: str) -> Version:
         return Version.of(await repeated_async(lambda: store.fs._info(path)))
     if type(store).__name__ == "ObjectStore":
         return Version.of(await store.store.head_async(key))
-    if not await store.exists(key):
-        raise FileNotFoundError(key)
+    with contextlib.suppress(NotImplementedError):  # a store need not be able to tell
+        if not await store.exists(key):
+            raise FileNotFoundError(key)
     return Version(getattr(getattr(store, "session", None), "snapshot_id", ""))  # one of Icechunk never changes
 
 
@@ -306,6 +309,8 @@ def stamp_of(place: Any, with_chunks: bool = False) -> tuple[str, Chunks | None]
         file_system, path = place
         file_system.invalidate_cache()
         return _stamp_from(repeated(lambda: file_system.info(path))), None
+    if is_of_references(place):  # the files that they name are watched only by the engine
+        return "" if with_chunks else digest_of_references(place), None
     from zarr.core.sync import sync  # a store's connections belong to Zarr's event loop
 
     return sync(_stamp_of_array(place, with_chunks))

@@ -14,12 +14,12 @@ import itertools
 import os
 import weakref
 from collections.abc import Callable, Container, Iterable, Iterator, Sequence
-from typing import Any
+from typing import Any, cast
 
 import numpy as np
 
 from .. import _engine
-from . import _urls, _versions
+from . import _references, _urls, _versions
 from ._backend import DecodedByXarray
 from ._dask import ComputedByDask, Translator
 from .._errors import BadInput
@@ -69,6 +69,8 @@ def is_unchanged_result(leaf: Any) -> bool:
 
 def _path_of_zarr(array: Any) -> str:
     _refuse_replaced_result(array.store)
+    if _references.has_references(array):
+        return _references.path_of_references(array)
     if type(array.store).__name__ not in ("LocalStore", "FolderStore"):
         return _urls.url_of_zarr(array)
     return normalised(os.path.join(array.store.root, array.path))
@@ -348,6 +350,7 @@ class Files:
         if _versions.is_tested("xarray"):
             return self._view_of_stack(lazy)
         stack, likely = next(stacks_under(lazy)), None
+        require(stack[0] is lazy)  # and so no graph of Dask lies between
         with contextlib.suppress(*NOT_RECOGNISED):
             likely = view if (view := self._view_of_stack(lazy)).shape == lazy.shape else None
         return DecodedByXarray(stack, self._view_of_leaf(stack[-1]), likely)
@@ -359,6 +362,10 @@ class Files:
 
     def _view_of_stack(self, lazy: Any) -> View | Picked:
         kind = type(lazy).__name__
+        if kind == "DaskIndexingAdapter":  # as kerchunk's backend leaves beneath xarray's own wrappers
+            selection = Translator(lazy.array, self._view_of_stack, {}, self.reading).selection(lazy.array.name)
+            require(is_stored(selection))
+            return cast(View | Picked, selection)
         if not hasattr(lazy, "array"):
             return self._view_of_leaf(lazy)
         view = self._view_of_stack(lazy.array)
