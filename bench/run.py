@@ -64,6 +64,7 @@ BENCHMARKS = {
     "tables": script("tables.py", ROOT / "build/venv/bin/python"),
     "small_calls": script("small_calls.py", ROOT / "build/venv/bin/python"),
     "untested_versions": script("untested_versions.py", ROOT / "build/venv/bin/python"),
+    "references": script("references.py", ROOT / "build/venv/bin/python"),
     "tasks": script("tasks.py", ROOT / "build/venv/bin/python"),
     "wheel": wheel_speed.compare,
     "baseline": baseline.compare}
