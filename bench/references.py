@@ -73,7 +73,9 @@ def census() -> None:
 def opening() -> None:
     """Each file has a hundred chunks, so the files grow tenfold too."""
     def costs(path: Path) -> np.ndarray:
-        runs = [subprocess.check_output([sys.executable, "-c", OPEN, path]).split() for _ in range(5)]
+        # A child of this process would begin with its peak of memory, so a shell goes in between.
+        command = ["sh", "-c", '"$@" && true', "sh", sys.executable, "-c", OPEN, str(path)]
+        runs = [subprocess.check_output(command).split() for _ in range(5)]
         return np.median(np.array(runs, float), axis=0)
 
     def references(files: int) -> dict[str, Any]:
@@ -87,7 +89,7 @@ def opening() -> None:
     for few, many in zip(save(references(2_000), "few"), save(references(20_000), "many")):
         for unit, less, more in zip(("s", "MB"), costs(few), costs(many)):
             row(f"opening 2,000,000 references, {many.suffix}", f"{more:.2f} {unit}", f"10 x {less:.2f} {unit}",
-                more <= 10 * less)
+                0 < more <= 10 * less)
 
 
 def mean_of_icechunk() -> None:

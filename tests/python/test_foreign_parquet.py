@@ -1,5 +1,7 @@
 """A catalog that another program has saved as Parquet gives the tracks of the census's own."""
 
+from pathlib import Path
+
 import duckdb
 import numpy as np
 import pandas as pd
@@ -21,7 +23,7 @@ WRITERS = {
     "deltas": lambda table, path: table.to_parquet(path, compression="zstd", use_dictionary=False,
                                                    column_encoding=DELTAS),
     "as for Spark": lambda table, path: table.to_parquet(path, use_deprecated_int96_timestamps=True, version="1.0"),
-    "days": lambda table, path: table.assign(time=table.time.dt.date).to_parquet(path),
+    "days": lambda table, path: table.assign(date=table.date.dt.date).to_parquet(path),
     "fastparquet": lambda table, path: table.to_parquet(path, engine="fastparquet", index=False),
     "polars": lambda table, path: pl.from_pandas(table).write_parquet(path),
     "duckdb": lambda table, path: duckdb.from_df(table).write_parquet(str(path)),
@@ -40,7 +42,7 @@ def tracks_of(catalog, *options):
 def original(tmp_path_factory):
     folder = tmp_path_factory.mktemp("catalog")
     assert blockwork("synth 12,1,128,256 -o", folder / "made.nc").returncode == 0
-    sea = xr.load_dataset(folder / "made.nc", decode_times=False)
+    sea = xr.load_dataset(folder / "made.nc", decode_times=False).drop_attrs(deep=False)
     sea.assign_coords(time=pd.date_range("2020-02-20", periods=12)).to_netcdf(folder / "sea.nc")
     done = blockwork("census --processes 1", folder / "sea.nc", "-o", folder / "all.parquet", "--dir", folder / "job")
     assert done.returncode == 0, done.stderr
@@ -57,7 +59,27 @@ def test_a_catalog_may_have_been_saved_again(original, tmp_path, writer):
     table, expected = original
     WRITERS[writer](table, tmp_path / "again.parquet")
     assert len(table) > 100
-    xr.testing.assert_equal(tracks_of(tmp_path / "again.parquet"), expected)
+    # Speeds are rounded otherwise if dates count nanoseconds.
+    xr.testing.assert_allclose(tracks_of(tmp_path / "again.parquet"), expected, rtol=1e-10, atol=0)
+
+
+def test_a_calendar_that_was_lost_is_asked_for(original):
+    table = original[0]
+    days = table.date + pd.to_timedelta((table.date >= "2020-02-29").astype(int), "D")  # as without leap years
+    table.assign(date=days.dt.strftime("%Y-%m-%dT%H:%M:%S")).to_parquet("again.parquet")
+    done = blockwork("tracks again.parquet -o tracks.nc")
+    assert done.returncode == 2 and "--calendar noleap" in done.stderr, done.stderr
+
+
+def test_a_census_does_not_append_to_a_file_that_was_saved_again():
+    assert blockwork("synth 4,1,64,128 -o sea.nc").returncode == 0
+    assert blockwork("synth 4,1,64,128 --snapshots 0:2 -o start.nc").returncode == 0
+    assert blockwork("census --processes 1 start.nc -o eddies.parquet --append").returncode == 0
+    part, = Path("eddies.parquet").glob("part-*")
+    pd.read_parquet(part).to_parquet(part)
+    before = part.read_bytes()
+    assert blockwork("census --processes 1 sea.nc -o eddies.parquet --append").returncode == 2
+    assert part.read_bytes() == before
 
 
 @pytest.mark.parametrize("version", ["1.0", "2.0"])
@@ -69,7 +91,7 @@ def test_nulls_are_nan(original, tmp_path, version):
 
 
 @pytest.mark.parametrize("change, options, reason", [
-    (lambda table: table.assign(track=table.track.astype("Int64").where(table.index != 5)), {}, "'track' lacks a value"),
+    (lambda table: table.assign(track=table.track.astype("Int64").where(table.index != 5)), {}, "'track' lacks"),
     (lambda table: table.assign(more=[[1]] * len(table)), {}, "column 'more'"),
     (lambda table: table, {"compression": "brotli"}, "Brotli")])
 def test_what_cannot_be_read_is_named(original, change, options, reason):

@@ -76,7 +76,8 @@ def test_a_lost_chunk_is_no_fill_value():
 def test_virtual_chunks_are_left_to_icechunk(tmp_path):
     (tmp_path / "cells").write_bytes(CELLS.tobytes())
     config, prefix = icechunk.RepositoryConfig(), f"file://{tmp_path}/"
-    config.set_virtual_chunk_container(icechunk.VirtualChunkContainer(prefix, icechunk.local_filesystem_store(tmp_path)))
+    container = icechunk.VirtualChunkContainer(prefix, icechunk.local_filesystem_store(tmp_path))
+    config.set_virtual_chunk_container(container)
     repository = icechunk.Repository.create(icechunk.local_filesystem_storage("ice"), config,
                                             authorize_virtual_chunk_access={prefix: None})
     session = repository.writable_session("main")

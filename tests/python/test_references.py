@@ -26,7 +26,7 @@ OPTIONS = dict(processes=2)
 
 def references_to(paths, scan=SingleHdf5ToZarr):
     singles = [scan(os.path.abspath(path)).translate() for path in paths]
-    return MultiZarrToZarr(singles, concat_dims=["time"], identical_dims=["lat", "lon", "depth"]).translate()["refs"]
+    return MultiZarrToZarr(singles, concat_dims=["time"], identical_dims=["y", "x", "depth"]).translate()["refs"]
 
 
 def save(references, path, engine="fastparquet"):
@@ -49,7 +49,8 @@ def moved(references, url_of):
 def ocean(tmp_path_factory):
     made = tmp_path_factory.mktemp("ocean") / "made.nc"
     assert blockwork(f"synth {DAYS},1,64,128 -o", made).returncode == 0
-    return xr.load_dataset(made, decode_times=False).drop_encoding()
+    return xr.load_dataset(made, decode_times=False).drop_encoding().drop_attrs(deep=False).assign_coords(
+        time=("time", np.arange(float(DAYS)), {"units": "days since 2020-01-01"}))
 
 
 @pytest.fixture
