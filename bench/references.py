@@ -28,10 +28,10 @@ FOLDER = SCRATCH / "references"
 FILES = 4000
 OPEN = """
 import resource, sys, time, blockwork as bw
-def peak(): return max(resource.getrusage(who).ru_maxrss for who in (resource.RUSAGE_SELF, resource.RUSAGE_CHILDREN))
-before, start = peak(), time.monotonic()
+start = time.monotonic()
 bw.open(sys.argv[1], "a")
-print(time.monotonic() - start, (peak() - before) / 1024)
+print(time.monotonic() - start,
+      max(resource.getrusage(who).ru_maxrss for who in (resource.RUSAGE_SELF, resource.RUSAGE_CHILDREN)) / 1024)
 """
 
 
@@ -52,7 +52,7 @@ def census() -> None:
         sea.isel(time=[day % 100]).assign_coords(time=("time", [float(day)], sea.time.attrs)).to_netcdf(
             path, encoding=dict.fromkeys("uv", {"zlib": True, "complevel": 1}))
     joined = MultiZarrToZarr([SingleHdf5ToZarr(path).translate() for path in paths], concat_dims=["time"],
-                             identical_dims=["lat", "lon", "depth"]).translate()
+                             identical_dims=["y", "x", "depth"]).translate()
     catalogs = set()
 
     def seconds_of(source: Path, options: list[str]) -> float:
@@ -71,7 +71,7 @@ def census() -> None:
 
 
 def opening() -> None:
-    """Each file has a hundred chunks, so the files grow tenfold too."""
+    """Each file has a hundred chunks, so the files grow tenfold too. The memory is that of the largest process."""
     def costs(path: Path) -> np.ndarray:
         # A child of this process would begin with its peak of memory, so a shell goes in between.
         command = ["sh", "-c", '"$@" && true', "sh", sys.executable, "-c", OPEN, str(path)]

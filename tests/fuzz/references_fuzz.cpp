@@ -26,7 +26,7 @@ std::vector<Bytes> seeds() {
 
 bool parse(const Bytes& input) {
   try {
-    if (!io::parse_references(input.text(), 1000).urls.empty()) return true;
+    if (!io::parse_references(std::string(input.text()), 1000).urls.empty()) return true;
   } catch (const Malformed&) {
     return false;
   } catch (const io::Json::exception&) {

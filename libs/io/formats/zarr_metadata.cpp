@@ -333,10 +333,9 @@ void add_array(FileIndex& index, Array described, const std::string& directory,
 
 }  // namespace
 
-std::string as_strict_json(std::string_view text) {
+std::string as_strict_json(std::string text) {
   constexpr int max_depth = 64;  // comparing and copying documents are recursive
   std::string strict;
-  strict.reserve(text.size());
   std::size_t copied = 0;
   bool is_in_string = false;
   int depth = 0;
@@ -348,7 +347,7 @@ std::string as_strict_json(std::string_view text) {
       at += letter == '\\' ? 1 : 0;
     } else if (letter == 'N' || letter == 'I' || letter == '-') {
       for (const std::string_view word : {"NaN", "Infinity", "-Infinity"}) {
-        if (!text.substr(at).starts_with(word)) continue;
+        if (text.compare(at, word.size(), word) != 0) continue;
         strict.append(text, copied, at - copied).append("\"").append(word).append("\"");
         copied = at + word.size();
         at = copied - 1;
@@ -358,11 +357,14 @@ std::string as_strict_json(std::string_view text) {
       require(depth <= max_depth, "it is nested too deeply");
     }
   }
+  if (copied == 0) return text;
   strict.append(text, copied);
   return strict;
 }
 
-Json parse_zarr_json(std::string_view text) { return Json::parse(as_strict_json(text)); }
+Json parse_zarr_json(std::string_view text) {
+  return Json::parse(as_strict_json(std::string(text)));
+}
 
 bool names_netcdf(const Attributes& of_store) {
   return of_store.contains("_NCProperties") || of_store.contains("_nczarr_superblock");

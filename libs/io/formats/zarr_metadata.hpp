@@ -8,7 +8,7 @@
 namespace bw::io {
 
 // Turns NaN and Infinity, which Python writes, into strings, and refuses deep nesting.
-std::string as_strict_json(std::string_view text);
+std::string as_strict_json(std::string text);
 Json parse_zarr_json(std::string_view text);
 
 // Whether the attributes of a store say that the NetCDF library has written it.

@@ -193,10 +193,10 @@ ReferenceSet::Place ReferenceSet::place_inline(std::string_view text, std::strin
   return {Place::no_file, start, std::ssize(inlined) - start};
 }
 
-ReferenceSet parse_references(std::string_view json, std::int64_t max_generated) {
+ReferenceSet parse_references(std::string json, std::int64_t max_generated) {
   ReferenceSet references;
   Parser parser(references);
-  Json::sax_parse(as_strict_json(json), &parser);
+  Json::sax_parse(as_strict_json(std::move(json)), &parser);
   const Json& rest = parser.rest();
   require(rest.is_object(), "it is not an object of JSON");
   if (rest.empty()) return references;

@@ -35,6 +35,6 @@ class ReferenceSet {
 
 // Of version 0 or 1. A few bytes of generators can stand for any number of references, hence the
 // limit. Throws Malformed or a nlohmann::json::exception.
-ReferenceSet parse_references(std::string_view json, std::int64_t max_generated = 1 << 24);
+ReferenceSet parse_references(std::string json, std::int64_t max_generated = 1 << 24);
 
 }  // namespace bw::io

@@ -216,7 +216,7 @@ std::optional<FileIndex> inspect_kept_references(const std::string& path) {
   const FileStamp stamp{std::ssize(json.text()),
                         static_cast<std::int64_t>(XXH3_64bits(json.data(), json.size()) >> 1)};
   return checked(path, [&] {
-    return Inspector({path, {stamp}}, {}, parse_references(json.text()), 0).inspect();
+    return Inspector({path, {stamp}}, {}, parse_references(std::string(json.text())), 0).inspect();
   });
 }
 

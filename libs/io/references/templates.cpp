@@ -49,7 +49,7 @@ class Renderer {
   std::string word() {
     take("");
     const auto is_letter = [](unsigned char one) { return std::isalnum(one) != 0 || one == '_'; };
-    const std::string found(rest_.begin(), std::ranges::find_if_not(rest_, is_letter));
+    std::string found(rest_.begin(), std::ranges::find_if_not(rest_, is_letter));
     require(!found.empty());
     rest_.remove_prefix(found.size());
     return found;
