@@ -346,7 +346,8 @@ print(first)""")
 @pytest.mark.long
 @pytest.mark.parametrize("beginning", [
     "bw.reduce(sst, 'max'); fail_once(); append(0)",
-    "bw.compute(sst[:1], 'out.nc', append_dim='time', exist_ok=True); fail_once()"], ids=["after a new job", "before any"])
+    "bw.compute(sst[:1], 'out.nc', append_dim='time', exist_ok=True); fail_once()"],
+    ids=["after a new job", "before any"])
 def test_nor_does_one_that_was_resumed(jobs, beginning):
     Path("script.py").write_text(HEAD + WITHOUT_WORD + f"""
 import time

@@ -251,7 +251,7 @@ def test_a_record_of_zarr_in_a_bucket_goes_on_after_its_writer_was_stopped(jobs,
         if then == "wake":
             os.kill(first.process.pid, signal.SIGCONT)
             assert first.wait() == 1, first.stderr
-        record.run(6, 7)
+        record.run(6, 7, "--append --exist-ok")
     for name in record.names:
         s3.download(record.at + name, jobs.folder / name)
     record.assert_reaches(7)
