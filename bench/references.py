@@ -9,7 +9,7 @@ import shutil
 import subprocess
 import sys
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from functools import partial
 from pathlib import Path
 from typing import Any
@@ -21,6 +21,7 @@ from fsspec.implementations.reference import LazyReferenceMapper
 from harness import BLOCKWORK, SCRATCH, alternate, expect, row, run_job
 from kerchunk.combine import MultiZarrToZarr
 from kerchunk.hdf import SingleHdf5ToZarr
+from throttled_store import Object, serving
 
 import blockwork as bw
 
@@ -55,19 +56,28 @@ def census() -> None:
                              identical_dims=["y", "x", "depth"]).translate()
     catalogs = set()
 
-    def seconds_of(source: Path, options: list[str]) -> float:
+    def seconds_of(source: Path | str, options: list[str]) -> float:
         (catalog := FOLDER / "eddies.csv").unlink(missing_ok=True)
         seconds, outcome = run_job(["census", source, *options, "-o", catalog])
         catalogs.add(catalog.read_bytes())
         expect(len(catalogs) == 1 and bool(options) == (outcome["recoveries"] > 0), "the catalogs differ")
         return float(seconds)
 
-    sources = [FOLDER / "day_*.nc", *save(joined["refs"], "days")]
-    for what, options in ("", []), (", through a death", ["--machines", "3", "--processes", "1", "--kill", "m1@3"]):
+    def compare(what: str, sources: Sequence[Path | str], options: list[str]) -> None:
         files, *others = alternate(*(partial(seconds_of, source, options) for source in sources))
         for form, figures in zip(("JSON", "Parquet"), others):
             row(f"census of {FILES} files by {form}{what}", figures, f"the files: {files}",
                 figures.median <= files.median)
+
+    sources = [FOLDER / "day_*.nc", *save(joined["refs"], "days")]
+    compare("", sources, [])
+    compare(", through a death", sources, ["--machines", "3", "--processes", "1", "--kill", "m1@3"])
+    (FOLDER / "in_store.json").write_text(sources[1].read_text().replace(str(FOLDER), "s3://bucket"))
+    objects = {path.name: Object(path, path.stat().st_size) for path in [*map(Path, paths), FOLDER / "in_store.json"]}
+    with serving(objects, 600e6) as store:
+        os.environ.update(AWS_ENDPOINT_URL=store.endpoint, AWS_EC2_METADATA_DISABLED="true", AWS_REGION="us-east-1",
+                          AWS_ACCESS_KEY_ID="bench", AWS_SECRET_ACCESS_KEY="bench")
+        compare(" in a slow store", ["s3://bucket/day_*.nc", "s3://bucket/in_store.json"], [])
 
 
 def opening() -> None:
