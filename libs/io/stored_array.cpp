@@ -154,14 +154,14 @@ bool StoredArray::is_remote() const {
 
 bool StoredArray::is_in_memory() const { return std::holds_alternative<InMemory>(storage_.chunks); }
 
-void StoredArray::check_unchanged() const {
+void StoredArray::check_unchanged(const Box& box) const {
   if (is_in_memory()) return;
-  if (const auto* referenced = std::get_if<ReferencedChunks>(&storage_.chunks)) {
-    decltype(Storage::metadata) local;  // Each read of an object names its version.
-    for (const auto& [path, version] : referenced->files) {
-      if (!objects::is_url(path)) local.emplace_back(path, version.stamp);
+  if (storage_.is_referenced) {
+    std::shared_ptr<const InputFile> last;
+    for (const std::int64_t chunk : chunks_in(box)) {
+      const std::shared_ptr<const InputFile> file = locate(chunk).file;
+      if (file && file != std::exchange(last, file)) file->check_unchanged();
     }
-    check_metadata_unchanged(local);
   }
   if (!storage_.directory.empty()) return check_metadata_unchanged(storage_.metadata);
   InputFile::open_cached(file_->path, file_->version, file_->opening)->check_unchanged();

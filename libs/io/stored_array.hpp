@@ -77,8 +77,9 @@ class StoredArray {
   // Whether it is known that all machines read it from the same server. It may open the file.
   bool is_on_shared_file_system() const noexcept;
 
-  // Throws if its file has changed. Of a Zarr array it looks only at the metadata.
-  void check_unchanged() const;
+  // Throws if its file has changed. Of a Zarr array it looks only at the metadata, and of
+  // references also at the files that hold this box.
+  void check_unchanged(const Box& box) const;
   // The same array under a new id, so that nothing is known of its chunks, not even from a listing.
   std::shared_ptr<const StoredArray> afresh() const;
 

@@ -71,7 +71,7 @@ void read_rows(const Variable& variable, const detail::Cells& values, const Box&
   if (detail::running_job != 0) return read(variable.layout());
   const auto check_unchanged = [&] {
     for (const io::Segment& segment : variable.layout().segments_in(box))
-      segment.array->check_unchanged();
+      segment.array->check_unchanged(segment.to_array(segment.box.intersect(box)));
   };
   try {
     const bool is_in_worker = detail::WorkerContext::current() != nullptr;
