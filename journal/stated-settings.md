@@ -14,7 +14,7 @@ That test takes about 40 s on four cores. The search and the test together gave 
 | --- | --- | --- |
 | an `elementsize` of 0 | the size of a cell; no shuffle; refuse | The NetCDF library means the first, and numcodecs the second. Version 4.10.1 marks each array in its mode `nczarr`, but in its mode `zarr` only the store, with `_NCProperties`. Either mark decides. Without one, it is refused |
 | unknown settings of a compressor | refuse; ignore | Ignore. Blosc, zstd, gzip, LZ4 and bzip2 repeat in each chunk what a reader needs, and writers differ in the keys that they add |
-| `fill_value` beside `_FillValue` | either one; both; refuse | Both. xarray masks the first and the NetCDF library the second, and `ncks` writes such a store by default |
+| `fill_value` beside `_FillValue` | either one; both; refuse | Both. xarray masks the first and the NetCDF library the second, and `ncks` writes such a store by default. But a `fill_value` of 0 is only Zarr's default there |
 | a `fill_value` of 0 on a coordinate | a mark; a number | A number. It is Zarr's default, and CF allows no missing coordinates. As a mark it took the dates from any series that begins at its epoch |
 | a `_FillValue` of NaN on packed integers | ignore; mask 0, as for 1e20; refuse | Refuse. `ncpdq` stores that land as 0, and also the water in the middle of the range, so neither reading is right |
 | times that are text | parse them; warn; refuse | Refuse a series, with `--ignore-dates` as the remedy. Parsing needs a decoder for each of Zarr's kinds of text, and a warning leaves tracks running across gaps |

@@ -38,7 +38,8 @@ void check_has_positions(const CoordinatePair& pair, const Coordinates2D& points
   }
   pair.x.refuse(fmt::format(
       "'{}' and '{}' give no cell a position, as they are missing or constant; give the model's "
-      "own grid file. In xarray, keep them out of arithmetic, and drop a mesh's axis of time "
+      "own grid file, or name true axes with --x and --y. In xarray, keep them out of arithmetic, "
+      "and drop a mesh's axis of time "
       "before merging it",
       pair.x.name(), pair.y.name()));
 }

@@ -71,13 +71,27 @@ void check_same_counts(const FileVariable& u, const FileVariable& v, const Coord
       u.name(), of_u[time_axis], of_u[depth_axis], v.name(), of_v[time_axis], of_v[depth_axis]));
 }
 
+// Lossy compression rounds a real fill value, such as -9999 cm/s, so that land misses its mark. The
+// census's bound of 500 m/s or 500 m finds such land only if the mark lies well beyond it.
+bool has_small_real_mark(const FileVariable& part, float scale) {
+  constexpr double least_telling_mark = 1000;
+  const auto is_small = [&](const char* name) {
+    const double mark = std::abs(part.info->number_or(name, 0) * scale);
+    return mark > 0 && mark < least_telling_mark;
+  };
+  return part.info->type <= DataType::float64 &&
+         (is_small("_FillValue") || is_small("missing_value"));
+}
+
 void add_field(std::span<const FileVariable> parts, const Series& series, bool is_reversed,
                const ModelOptions& options, ModelGrid& model) {
   for (const FileVariable& part : parts) check_units_are_stated(parts[0], part, options);
   const auto scale = static_cast<float>(scale_in(parts[0], options));
-  model.fields.push_back(
-      {parts[0].name(), series.values(), is_reversed ? -scale : scale,
-       !options.land_is_marked && std::ranges::any_of(parts, may_have_lost_land)});
+  const auto may_hide_land = [&](const FileVariable& part) {
+    return may_have_lost_land(part) || has_small_real_mark(part, scale);
+  };
+  model.fields.push_back({parts[0].name(), series.values(), is_reversed ? -scale : scale,
+                          !options.land_is_marked && std::ranges::any_of(parts, may_hide_land)});
 }
 
 }  // namespace

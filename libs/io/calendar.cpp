@@ -153,29 +153,53 @@ std::optional<io::Conversion> io::time_conversion(const TimeUnits& from, const T
   return Conversion{old->unit_seconds / wanted->unit_seconds, shift / wanted->unit_seconds};
 }
 
+// How many of the day and the month CDO's absolute times leave out, if these are their units.
+static std::optional<int> fields_left_out(const std::string& units) {
+  constexpr std::array forms{"day as %Y%m%d.%f", "month as %Y%m.%f", "year as %Y.%f"};
+  const auto* const found = std::ranges::find(forms, units);
+  return found == forms.end() ? std::nullopt : std::optional<int>(found - forms.begin());
+}
+
 void io::count_spelled_dates(std::span<double> times, TimeUnits& units) {
-  static const std::map<std::string, int> fields_left_out{
-      {"day as %Y%m%d.%f", 0}, {"month as %Y%m.%f", 1}, {"year as %Y.%f", 2}};
-  const auto form = fields_left_out.find(units.units);
+  const std::optional<int> left_out = fields_left_out(units.units);
   const std::optional<Calendar> calendar = calendar_named(units.calendar);
-  if (form == fields_left_out.end() || !calendar) return;
+  if (!left_out || !calendar) return;
   std::vector<double> counted(times.begin(), times.end());
   for (double& time : counted) {
     if (std::isnan(time)) continue;
-    if (!(time >= 0 && time * std::pow(100, form->second) < (max_year + 1) * 1e4)) return;
+    if (!(time >= 0 && time * std::pow(100, *left_out) < (max_year + 1) * 1e4)) return;
     auto digits = static_cast<std::int64_t>(time);
-    for (int field = 0; field < form->second; ++field) digits = digits * 100 + 1;
+    for (int field = 0; field < *left_out; ++field) digits = digits * 100 + 1;
     const Date date{digits / 10000, digits / 100 % 100, digits % 100};
     if (date.month < 1 || date.month > 12 || date.day < 1 || date.day > 31) return;
     const std::int64_t first = day_number(date, *calendar);
-    const Date later = form->second == 1 && date.month < 12 ? Date{date.year, date.month + 1, 1}
-                                                            : Date{date.year + 1, 1, 1};
-    const std::int64_t days = form->second == 0 ? 1 : day_number(later, *calendar) - first;
+    const Date later = *left_out == 1 && date.month < 12 ? Date{date.year, date.month + 1, 1}
+                                                         : Date{date.year + 1, 1, 1};
+    const std::int64_t days = *left_out == 0 ? 1 : day_number(later, *calendar) - first;
     time = static_cast<double>((first - day_number({1970, 1, 1}, *calendar)) * day_seconds) +
            std::round((time - std::floor(time)) * static_cast<double>(days * day_seconds));
   }
   std::ranges::copy(counted, times.begin());
   units.units = "seconds since 1970-01-01";
+}
+
+bool spell_dates(std::span<double> seconds, const std::string& units, const std::string& calendar) {
+  const std::optional<int> left_out = fields_left_out(units);
+  if (!left_out) return false;
+  std::vector<double> spelled;
+  for (const double time : seconds) {
+    std::optional<std::string> date = format_date(time, "seconds since 1970-01-01", calendar);
+    if (!date) return false;
+    std::erase(*date, '-');
+    const double whole = std::floor(std::stod(*date) / std::pow(100, *left_out));
+    std::array start_and_middle{whole, whole + 0.5};
+    io::TimeUnits counted{units, calendar};
+    io::count_spelled_dates(start_and_middle, counted);
+    const auto [start, middle] = start_and_middle;
+    spelled.push_back(whole + (time - start) / (2 * (middle - start)));
+  }
+  std::ranges::copy(spelled, seconds.begin());
+  return true;
 }
 
 std::string io::why_no_dates(const TimeUnits& time) {

@@ -84,6 +84,19 @@ def test_also_with_its_maps_in_a_grid_file_or_unnamed_beside_a_grid_mapping():
     check_is_the_arctic_cyclone(checked(data))
 
 
+@pytest.mark.parametrize("attributes", [dict(coordinates="lon lat"), dict(grid_mapping="stereographic")], ids=str)
+def test_also_if_it_is_staggered_and_has_maps_only_for_its_cells(attributes):
+    cells = arctic().reset_coords()
+    faces = {name: cells[name].rolling({axis: 2}).mean().shift({axis: -1}).assign_attrs(cells[name].attrs | attributes)
+             .assign_coords({axis: cells[axis].copy(data=cells[axis] + 5)}).rename({axis: axis + name})
+             for name, axis in zip("uv", "XY")}
+    data = cells.assign(faces)
+    data["stereographic"] = xr.DataArray(0, attrs=dict(grid_mapping_name="polar_stereographic"))
+    check_is_the_arctic_cyclone(checked(data))
+    for source in data, xr.load_dataset("0.nc"):
+        check_is_the_arctic_cyclone(census(source))
+
+
 def test_a_projection_whose_axes_both_fall_is_refused():
     data = FORMS["x falls"](FORMS["y falls"](arctic()))
     with pytest.raises(bw.BadInput, match="both fall on a projection; sort one"):

@@ -12,7 +12,7 @@ import pytest
 import xarray as xr
 import zarr
 from scipy.io import netcdf_file
-from writers import DIMS, LAND, WAYS, ocean, saved, url
+from writers import DIMS, LAND, WAYS, ocean, run, saved, url
 
 import blockwork as bw
 
@@ -179,15 +179,59 @@ def test_a_dataset_of_signed_numbers_in_an_unsigned_type():
         assert bw.reduce(data.u, "min", processes=1) == data.u.min() < 0
 
 
-def test_a_dataset_gets_the_fill_value_that_xarray_drops():
+def with_two_fills(path, fill_value):
+    """A store with the numbers and the attributes of a file."""
     group = zarr.open_group("sea.zarr", mode="w", zarr_format=2)
-    for name, one in ocean().variables.items():
-        marks = dict(_FillValue=-99.0) if one.dims == DIMS else {}
-        group.create_array(name, data=one.fillna(-99).values, fill_value=9.96921e36,
-                           attributes=one.attrs | marks | dict(_ARRAY_DIMENSIONS=one.dims))
-    expected = bw.census(saved(ocean()), processes=1)  # whose threshold follows the deviation of all cells
-    for data in as_datasets("sea.zarr")[:2]:
+    for name, one in xr.load_dataset(path, decode_cf=False).variables.items():
+        attributes = {key: np.array(value).item() for key, value in one.attrs.items()}
+        group.create_array(name, data=one.values, fill_value=fill_value if one.dims == DIMS else None,
+                           attributes=attributes | dict(_ARRAY_DIMENSIONS=one.dims))
+    return "sea.zarr"
+
+
+@pytest.mark.parametrize("fill_value, encoding", [(9.96921e36, {}), (-32767, dict(dtype="i2", scale_factor=1e-3))])
+def test_a_dataset_gets_the_fill_value_that_xarray_drops(fill_value, encoding):
+    path = saved(ocean(), fill=-9999 if encoding else -99, **encoding)
+    expected = bw.census(path, processes=1)  # whose threshold follows the deviation of all cells
+    for data in as_datasets(with_two_fills(path, fill_value)):
         check(bw.census(data, processes=1), expected)
+
+
+def test_so_does_a_variable_that_is_measured():
+    sea = ocean()
+    sea["sst"] = xr.full_like(sea.u, 20).where(sea.lat != 35).assign_attrs(units="degC")
+    sea.sst.encoding["_FillValue"] = -99
+    for data in as_datasets(with_two_fills(saved(sea), 9.96921e36)):
+        assert set(bw.census(data, measure="sst", processes=1).sst_mean) == {20}
+
+
+def test_zarrs_default_fill_of_0_is_water_beside_another_mark():
+    expected = census(path := saved(ocean() - 0.01, fill=-32767, dtype="i2", scale_factor=1e-3))
+    assert np.isnan(bw.open(with_two_fills(path, 0), "u").values[0]).sum() == LAND.sum()
+    whole, *parts = as_datasets("sea.zarr")
+    for source in "sea.zarr", whole:
+        check(census(source), expected)
+    for part in parts:
+        with pytest.raises(bw.BadInput, match="masks its zeros. Pass the paths"):
+            census(part)
+
+
+def test_a_dataset_does_not_hide_that_ncpdq_has_lost_the_land():
+    run(f"ncpdq {saved(ocean(), fill=np.nan)} packed.nc")
+    for data in as_datasets("packed.nc"):
+        with pytest.raises(bw.BadInput, match="cannot hold its _FillValue of NaN"):
+            census(data)
+    assert len(census(data.where(xr.DataArray(~LAND, dims=DIMS[1:])))) == 8
+
+
+@pytest.mark.parametrize("mark, units, scale", [(-99.99, "m s-1", 1), (-9999, "cm s-1", 100)])
+def test_land_that_misses_a_mark_within_the_bound_is_refused_too(mark, units, scale):
+    sea = ocean() * scale
+    sea.u.attrs = sea.v.attrs = dict(units=units)
+    assert len(bw.census(saved(sea, fill=mark), processes=1)) == 10
+    rounded = nc.BitRound(7).encode(np.float32([mark])).view("f4")[0]
+    with pytest.raises(bw.BadInput, match="land whose mark was rounded"):
+        bw.census(saved(sea.fillna(rounded), "rounded.nc", fill=mark), processes=1)
 
 
 @pytest.mark.parametrize("mode", ["nczarr", "zarr"])

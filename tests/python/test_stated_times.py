@@ -110,6 +110,13 @@ def test_cdos_absolute_times_have_dates_and_gaps(times, attrs, last):
         assert bw.label(u, above=-1, track="time", processes=1).track.nunique() == 2
 
 
+@pytest.mark.parametrize("form, dtype", [("%Y-%m-%d", "U"), ("%Y-%m-%d_%H:%M:%S", "S"), ("%Y-%m-%dT%H:%MZ", "O")])
+def test_the_tracks_of_labels_end_at_gaps_in_dates_that_are_text(form, dtype):
+    u = xr.decode_cf(ocean()).u
+    u["time"] = u.time.dt.strftime(form).values.astype(dtype)
+    assert bw.label(u, above=-1, track="time", processes=1).track.nunique() == 2
+
+
 def test_dates_of_cftime_beside_an_axis_count():
     dates = cftime.num2date(DAYS, "days since 2020-01-01", "noleap")
     catalog = census(ocean().drop_vars("time").assign_coords(when=("time", dates)))

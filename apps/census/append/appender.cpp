@@ -120,6 +120,8 @@ void Appender::take_in(const bw::detail::EarlierOutput& found, const std::string
   Settings earlier = note.settings;
   if (note.is_in_range && settings.contains("ignore-valid-range"))
     earlier["ignore-valid-range"] = "";  // which would have changed nothing
+  if (note.now.times.empty() && settings.contains("ignore-dates"))
+    earlier["ignore-dates"] = "";  // Likewise, and times that are text need it since 05d6177e.
   if (earlier != settings) {
     const std::string theirs = options_only_in(earlier, settings);
     const std::string ours = options_only_in(settings, earlier);
@@ -340,8 +342,14 @@ Note Appender::note_for(std::size_t cutoff, const Input& input) const {
   note.dates = dates_;
   for (const auto& [path, one] : earlier_) {
     if (one.note && one.note->grid != note.grid) {
-      refuse_to_append(path,
-                       "it is of another grid; give files of its record, and the same --select");
+      refuse_to_append(
+          path,
+          fmt::format("it is of another grid; give files of its record, and the same --select{}",
+                      axes.curvilinear
+                          ? ". If it was made on their 1-D axes and not on their maps, as on "
+                            "the plane of a projection, name those axes with --x and --y, or "
+                            "for true areas run on the whole record without --append"
+                          : ""));
     }
     if (one.note && one.note->velocities != note.velocities) {
       refuse_to_append(path,

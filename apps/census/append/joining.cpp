@@ -70,19 +70,57 @@ Joining::Start find_by_count(const Joining& joining, const Extent& base, const A
   refuse_to_append(joining.path, "the files lack its last snapshot; give the whole record");
 }
 
+// Whether the times are those of the record, but for a spelling that 05d6177e did not know.
+bool are_respelled(const Note& note, const Axes& axes) {
+  std::string units = note.time_units;
+  std::string calendar = note.calendar;
+  bw::respell_times(units, calendar);
+  const auto is_same_letter = [](unsigned char ours, unsigned char theirs) {
+    return std::tolower(ours) == std::tolower(theirs);
+  };
+  const std::string without_epoch = axes.time.units.substr(0, axes.time.units.find(" since "));
+  return !bw::format_date(0, note.time_units, note.calendar) && calendar == axes.calendar &&
+         (axes.time.units == units || std::ranges::equal(without_epoch, units, is_same_letter));
+}
+
+// 05d6177e did not read `calendar_type`, and noted no calendar or the one that xarray presumes. Its
+// record is right as long as the true calendar changes no date.
+bool has_standard_dates(const Note& note, const Axes& axes) {
+  const auto is_standard = [&](double time, const std::string& units) {
+    const std::optional<std::string> date = bw::format_date(time, units, axes.calendar);
+    return date && date == bw::format_date(time, units, note.calendar);
+  };
+  return (note.calendar.empty() || note.calendar == "proleptic_gregorian") &&
+         is_standard(note.first_time, note.time_units) &&
+         std::ranges::all_of(axes.time.values,
+                             [&](double time) { return is_standard(time, axes.time.units); });
+}
+
+// A record that was begun without dates, since its times were not understood, goes on without.
+void read_as_the_record_did(const Joining& joining, Axes& axes) {
+  const Note& note = joining.note;
+  const bool lacks_times = note.now.times.empty() && !axes.dates.empty();
+  if (lacks_times || (axes.time.units == "seconds since 1970-01-01" &&
+                      bw::spell_dates(axes.time.values, note.time_units, axes.calendar))) {
+    if (!axes.time_gaps.empty()) {
+      refuse_to_append(joining.path,
+                       "it was begun without the dates that the files have, so its tracks cannot "
+                       "end at their gaps; run on the whole record without --append");
+    }
+    if (lacks_times) axes.time.values.clear();
+  } else if (!are_respelled(note, axes)) {
+    if (has_standard_dates(note, axes)) axes.calendar = note.calendar;
+    return;
+  }
+  axes.time.units = note.time_units;
+  axes.calendar = note.calendar;
+  axes.dates.clear();
+}
+
 }  // namespace
 
 void Joining::convert_times(Axes& axes) const {
-  // A record that was begun without dates, since its times were not understood, goes on without.
-  std::pair respelled(note.time_units, note.calendar);
-  bw::respell_times(respelled.first, respelled.second);
-  if (!bw::format_date(0, note.time_units, note.calendar) && respelled.second == axes.calendar &&
-      (axes.time.units == respelled.first ||
-       axes.time.units.starts_with(respelled.first + " since "))) {
-    axes.time.units = note.time_units;
-    axes.calendar = note.calendar;
-    axes.dates.clear();
-  }
+  read_as_the_record_did(*this, axes);
   const bool are_converted = axes.has_converted_times || axes.time.units != note.time_units;
   if (axes.time.values.empty() != note.now.times.empty() ||
       !bw::convert_times(axes.time.values, axes.time.units, axes.calendar, note.time_units,
@@ -92,7 +130,8 @@ void Joining::convert_times(Axes& axes) const {
       return fmt::format("times in '{}'{}", units, calendar.empty() ? "" : " (" + calendar + ")");
     };
     refuse_to_append(
-        path, fmt::format("it has {}, but the files have {}; give files of its record",
+        path, fmt::format("it has {}, but the files have {}; give files of its record. If they "
+                          "are, its times are wrong: run on the whole record without --append",
                           describe(note.now.times.empty(), note.time_units, note.calendar),
                           describe(axes.time.values.empty(), axes.time.units, axes.calendar)));
   }

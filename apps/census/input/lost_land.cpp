@@ -242,7 +242,8 @@ void check_no_packed_land(const ModelGrid& model, const Extremes& extremes) {
     const ModelField& field = model.fields[0];
     throw bw::BadInput(fmt::format(
         "{}: '{}' is {:.6g} all over a patch with a sharp edge, as packed land is that xarray has "
-        "not masked; give the model's own files, or mask the land with .where(). If it is water, "
+        "not masked, or land whose mark was rounded; give the model's own files, or mask the land "
+        "with .where(). If it is water, "
         "give --land-is-marked",
         field.values.path_at({0, 0, 0, 0}), field.name,
         side == 0 ? -extremes[0][side].height : extremes[0][side].height));

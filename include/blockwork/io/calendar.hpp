@@ -25,6 +25,10 @@ std::optional<std::string> format_date(double value, const std::string& units,
 // is so already, or is unknown, stays as it is.
 void respell_times(std::string& units, std::string& calendar);
 
+// Turns seconds since 1970 into numbers that spell their dates in `units` of CDO, such as
+// "day as %Y%m%d.%f". Returns false, and changes nothing, for other units.
+bool spell_dates(std::span<double> seconds, const std::string& units, const std::string& calendar);
+
 // The seconds from 1970 to a date that format_date() has given, as a timestamp counts them. Returns
 // nothing unless the date is a Gregorian one, which in the standard calendar it is from 1582-10-15.
 std::optional<std::int64_t> timestamp_of(const std::string& date, const std::string& calendar);

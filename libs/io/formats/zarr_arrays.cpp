@@ -177,13 +177,14 @@ void apply_types(Attributes& attributes, const Json& types) {
 }
 
 // xarray takes the fill value of version 2 for the `_FillValue`, and the NetCDF library takes the
-// attribute of that name, or else its own default. So each of them marks missing values.
+// attribute of that name, or else its own default. So each of them marks missing values. But 0 is
+// Zarr's default, which a writer who states another mark has not chosen.
 void add_fill_value(Array& array, const Attribute& fill) {
   VariableInfo& variable = array.variable;
   const auto stated = variable.attributes.find("_FillValue");
   const bool is_coordinate = variable.dimensions == std::vector{variable.name} ||
                              (variable.shape.size() <= 1 && role_of(variable) == AxisRole::time);
-  if (is_coordinate && fill.numbers.at(0) == 0) {
+  if ((is_coordinate || stated != variable.attributes.end()) && fill.numbers.at(0) == 0) {
     array.unheeded_fill = fill;
   } else if (stated == variable.attributes.end() && !array.is_from_netcdf) {
     variable.attributes["_FillValue"] = fill;

@@ -28,7 +28,7 @@ struct Array {
   bool is_padded_scalar = false;
   // Dates that count months or years are turned into days as they are decoded.
   std::uint32_t months_in_a_step = 0;
-  // The fill value of a coordinate, if that is 0. It is Zarr's default, and marks nothing there.
+  // A fill value of 0, which is Zarr's default, on a coordinate or beside a `_FillValue`.
   std::optional<Attribute> unheeded_fill;
 };
 

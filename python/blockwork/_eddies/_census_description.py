@@ -115,6 +115,7 @@ class Description:
         """`projections_of` gives the attributes of the variables that may be a field's `grid_mapping`."""
         self._script, self._dataset = script, (dataset := script.dataset)
         self.may_have_lost_land: set[str] = set()  # fields whose files have land that they lack
+        self.stated_fills: dict[str, list[Any]] = {}  # by field: the `_FillValue` of its file, as a stored number
         variables = {name: dataset.variables[name] for name in used_names(dataset, named)}
         self._fields = [name for name, variable in variables.items() if variable.dims != (name,) and (
             VELOCITIES.fullmatch(str(name)) or name in map(options.get, ("u", "v", "ssh"))
@@ -237,6 +238,8 @@ class Description:
         for name, variable in self._field_variables().items():
             cells = InMemory(name, variable, self._script, is_field=True) if variable._in_memory else Lazy(
                 name, variable, self._script)
+            if not cells.form.is_changed:
+                cells.form.heed(self.stated_fills.get(name, []))
             self._cells[id(variable)] = variable, cells
             if name in axes and len(axes) == 2:
                 if isinstance(cells, Lazy):

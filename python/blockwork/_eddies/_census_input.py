@@ -92,6 +92,8 @@ def input_for(dataset: Any, options: dict[str, Any], rereadable: Iterable[Any],
         read_u, read_v = _as_read(u, model.dimensions(0)), _as_read(v, model.dimensions(len(model.field_names()) - 1))
         _refuse_interleaved(read_u, read_v)
         _refuse_doubled_axes(read_u)
+        for field in read_u, read_v, *(dataset[name] for name in options.get("measure") or ()):
+            description.stated_fills[field.name] = _stated_fills(dataset, field)
         for field in read_u, read_v:
             _stored_units.refuse_mixed_velocity(field)
             if not options.get("land_is_marked"):
@@ -262,6 +264,34 @@ def _unmasked_land(dataset: Any, field: Any) -> Iterator[tuple[str, Any, float]]
                 is_land = np.isnan(stored[first].values) & np.isfinite(plane.values)
                 if is_land.any():
                     yield path, plane.copy(data=is_land), plane.values[is_land][0]
+
+
+def _stated_fills(dataset: Any, field: Any) -> list[Any]:
+    """Of a field's file, since xarray drops the `_FillValue` of a Zarr array for its `fill_value`, and a NaN that
+    integers cannot hold. Raises BadInput if the script cannot have the right values for that reason."""
+    def has_nan(variable: Any) -> Any:
+        return np.isnan(repeated(lambda: variable[(0,) * (variable.ndim - 2)].values))
+
+    fills = []
+    for path, file in _sources(dataset, field.name):
+        if field.name not in file.variables or (theirs := file.variables[field.name]).ndim < 2 or not theirs.size:
+            continue
+        try:
+            stored = _datasets.open(_datasets.Names([path]), field.name, ignore_valid_range=True)
+        except BadInput as error:
+            if "cannot hold its _FillValue" in str(error) and not has_nan(field).any():
+                raise
+            continue
+        kind, stated = stored._raw.attributes().get("_FillValue", ("other", None))
+        kept = theirs.encoding.get("_FillValue")
+        if kind in ("text", "other") or kept is None or np.array_equal(stated, [kept], equal_nan=True):
+            continue
+        if kept == 0 and (has_nan(theirs) & ~has_nan(stored)).any() and has_nan(field).any():
+            raise BadInput(f"xarray takes Zarr's default fill of 0 for the _FillValue of {field.name} in {path}, and "
+                           "so masks its zeros. Pass the paths instead")
+        if "dtype" in field.encoding:
+            fills.extend(np.array(stated).astype(kind))
+    return fills
 
 
 def _cells_on(land: Any, plane: Any) -> np.ndarray:

@@ -126,7 +126,10 @@ class StoredForm:
 
     def heed(self, marks: Any) -> None:
         """Adds marks of missing values that its file states, and that xarray has dropped."""
-        self._missing = np.union1d(self._missing, _cast(marks, self.signed_type).view(self.dtype))
+        known = np.concatenate([self._fill, self._missing]).view(self.signed_type)
+        marks, _ = _marks_that_count({"_FillValue": marks, "missing_value": known}, self.signed_type)
+        if marks.size:
+            self._missing = np.union1d(self._missing, _cast(marks, self.signed_type).view(self.dtype))
 
     def _refuse_if_land_is_lost(self) -> None:
         if has_unmasked_land(self._variable):

@@ -1,5 +1,6 @@
 """Finds the times along a field's tracked dimension. The engine says where they have gaps."""
 
+import re
 from collections.abc import Hashable, Iterable
 from typing import Any
 
@@ -10,8 +11,20 @@ from ._datasets import Variable
 from ._dimensions import names_of, stored_labels
 
 
+def _parsed(times: np.ndarray) -> np.ndarray:
+    """Dates that are text, as in 2020-01-31 or WRF's 2020-01-31_06:00:00. Anything else stays as it is."""
+    texts = [time.decode(errors="replace") if isinstance(time, bytes) else str(time) for time in times]
+    found = [re.match(r"\d{4}-\d\d-\d\d([T_ ]\d\d(:\d\d){0,2})?", text) for text in texts]
+    try:
+        return np.array([one[0].replace("_", "T") for one in found if one], "M8[s]") if all(found) else times
+    except ValueError:  # a 30th of February
+        return times
+
+
 def _seconds(times: np.ndarray) -> np.ndarray | None:
-    """None unless they are dates or durations, of NumPy, pandas or cftime."""
+    """None unless they are dates or durations, of NumPy, pandas or cftime, or as text."""
+    if times.size and isinstance(times[0], (str, bytes)):
+        times = _parsed(times)
     if times.dtype.kind in "Mm":
         known = times[~np.isnat(times)]
         return (times - known[0]) / np.timedelta64(1, "s") if known.size else None
