@@ -20,7 +20,8 @@ To tell those apart, the copy constructor would have to note who has captured th
 Python sees no assignment. So a `with` statement compares the merges that its frame's variables name as it begins and as it ends, including the members of their dicts, lists and objects.
 The first plan was to refuse any change, as in C++. But Python has no block scope, so `for name in names: with job.repeat(3): total = job.merge(...)` would have been refused.
 It now refuses only if a callback inside holds the old merge, or if the scope is a condition inside a loop. A closure whose variable has moved on to another merge is refused too.
-A handle that is kept two containers deep, and is replaced there, is not seen.
+At first it looked at one frame and one level of containers, which [missed ten plain ways](bugs/a-merge-that-a-tuple-or-a-helper-carries-is-stale.md) to write the loop. It now looks at all of the analyst's frames, to any depth.
+Two faults are open: [a list that grows](bugs/a-merge-that-is-carried-at-the-end-of-a-list-is-stale.md), and [a copy that follows `update`](bugs/a-copy-of-a-merge-follows-its-update.md), for which the first option above was rejected.
 
 ## NaN
 

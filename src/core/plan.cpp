@@ -47,9 +47,9 @@ void check_handle_may_change(std::uint32_t job, std::uint32_t merge) {
   if (scope == open_scopes.rend() || merge >= scope->merges_before) return;
   throw BadInput(
       "a Merged from before a loop or a condition is assigned inside it, but its steps are "
-      "declared "
-      "only once, and would not follow that: in place of `sum = job.merge(...)`, write "
-      "`job.update(sum, job.merge(...))`");
+      "declared only once, and would not follow that: in place of `sum = job.merge(...)`, write "
+      "`job.update(sum, job.merge(...))`. Every copy of it follows that too, so put the update "
+      "after the last step that reads the old value");
 }
 
 std::uint32_t next_serial() {

@@ -1,5 +1,8 @@
 """A merged value that a loop carries is right or refused, and so is an extreme that meets NaN."""
 
+import collections
+import contextlib
+import dataclasses
 import functools
 import math
 import operator
@@ -121,11 +124,106 @@ def in_a_condition(job):
         job.each(taking(total))
 
 
-@pytest.mark.parametrize("declare", [by_default_argument, by_closure, in_a_dict, in_an_object, by_a_swap,
-                                     twice_in_an_iteration, in_a_condition])
+def step(job, total):
+    job.each(taking(total))
+    return total_of(job)
+
+
+def in_a_tuple(job):
+    state = total_of(job), 0
+    with job.repeat(3):
+        state = step(job, state[0]), 1
+
+
+@dataclasses.dataclass(slots=True)
+class Solver:
+    sums: dict
+
+
+def deep_in_an_object(job):
+    solvers = [Solver(collections.OrderedDict(heat=total_of(job)))]
+    with job.repeat(3):
+        solvers[0].sums["heat"] = step(job, solvers[0].sums["heat"])
+
+
+def in_a_body_that_a_helper_repeats(job):
+    def body_from(total):
+        def body():
+            nonlocal total
+            total = step(job, total)
+        return body
+
+    body = body_from(total_of(job))
+    with job.repeat(3):
+        body()
+
+
+def under_a_context_manager_of_the_scripts(job):
+    @contextlib.contextmanager
+    def iterations():
+        with job.repeat(3):
+            yield
+
+    total = total_of(job)
+    with iterations():
+        total = step(job, total)
+
+
+def read_only_by_the_condition(job):
+    total = total_of(job)
+    with job.repeat_while(lambda now, total=total: now.get(total) < 200):
+        total = total_of(job)
+
+
+def read_only_by_an_update(job):
+    total, previous = total_of(job), total_of(job)
+    with job.repeat(3):
+        job.update(previous, total)
+        total = total_of(job)
+
+
+@pytest.mark.parametrize("declare", [
+    by_default_argument, by_closure, in_a_dict, in_an_object, by_a_swap, twice_in_an_iteration, in_a_condition,
+    in_a_tuple, deep_in_an_object, in_a_body_that_a_helper_repeats, under_a_context_manager_of_the_scripts,
+    read_only_by_the_condition, read_only_by_an_update])
 def test_an_assignment_that_the_plan_would_not_follow_is_refused(declare):
     with pytest.raises(bw.BadInput, match=r"write `job.update\("):
         declare(ones())
+
+
+def test_a_callback_that_expects_a_copy_to_keep_the_old_value_is_refused(run):
+    def grown(is_copied):
+        job = ones()
+        total = total_of(job)
+        first = total if is_copied else total_of(job)
+        with job.repeat_while(lambda now: now.get(total) < 8 * now.get(first) and now.iteration < 9):
+            job.each(lambda x: 2 * x)
+            job.update(total, total_of(job))
+        return run(job).get(total)
+
+    with pytest.raises(bw.BadInput, match="`first` and `total` name one merge.*a merge of its own"):
+        grown(is_copied=True)
+    assert grown(is_copied=False) == 32
+
+
+@pytest.mark.known_issue("a-copy-of-a-merge-follows-its-update")
+def test_so_is_a_script_that_does(run):
+    job = ones()
+    first = total = total_of(job)
+    with contextlib.suppress(bw.BadInput):
+        with job.repeat(3):
+            job.update(total, step(job, total))
+        assert run(job).get(first) == 4
+
+
+@pytest.mark.known_issue("a-merge-that-is-carried-at-the-end-of-a-list-is-stale")
+def test_a_merge_at_the_end_of_a_list_is_carried_or_refused(run):
+    job = ones()
+    totals = [total_of(job)]
+    with contextlib.suppress(bw.BadInput):
+        with job.repeat(3):
+            totals.append(step(job, totals[-1]))
+        assert run(job).get(totals[-1]) == 256
 
 
 def test_a_variable_may_be_used_again_for_the_next_loop(run):

@@ -306,6 +306,56 @@ def test_a_module_that_a_callback_imports_is_compared_although_it_catches_errors
     assert "bw.may_differ('flags.is_loaded')" in done.stderr
 
 
+CATCHING = """
+    import threading
+    def read(found):
+        try:
+            import flags
+            found.append(flags.is_loaded)
+        except:
+            pass
+    def density():
+        found = ["a fallback"]
+        CALL
+        return found[-1]
+"""
+
+
+@pytest.mark.parametrize("call", ["read(found)",
+                                  "(one := threading.Thread(target=read, args=[found])).start(); one.join()"])
+def test_and_although_it_catches_everything(tmp_path, pool, call):  # noqa: F811
+    done = run(tmp_path, CATCHING.replace("CALL", call), "import flags\nflags.is_loaded = True\nshow(hidden)",
+               "--pool", pool, REMEDY="undo")
+    assert (done.returncode, done.stdout) == (0, "refused False\n"), done.stderr
+
+
+def test_and_so_is_what_that_import_sets_in_another_module(tmp_path, pool):  # noqa: F811
+    (tmp_path / "defaults.py").write_text("import sea\nsea.BASE = 7")
+    done = run(tmp_path, "BASE = 1\ndef density():\n    import defaults\n    return BASE",
+               "import defaults\nsea.BASE = 1\nshow(hidden)", "--pool", pool)
+    assert done.returncode and not done.stdout and "your sea.BASE" in done.stderr, done.stderr
+
+
+def test_a_plugin_that_the_function_imports_fills_its_registry(tmp_path, pool):  # noqa: F811
+    (tmp_path / "upwind.py").write_text("import sea\nsea.SCHEMES['upwind'] = lambda: 7")
+    done = run(tmp_path, "SCHEMES = {}\ndef density(): return SCHEMES['upwind']()", """
+        import upwind
+        def load():
+            import upwind
+            return sea.density()
+        show(load)
+        show(sea.density)
+    """, "--pool", pool)
+    assert (done.returncode, done.stdout) == (2, "7\n") and "import it inside your function" in done.stderr
+
+
+def test_modules_are_to_be_reloaded_after_those_that_they_import(tmp_path, pool):  # noqa: F811
+    (tmp_path / "tables.py").write_text("LEVELS = [1]")
+    done = run(tmp_path, "from tables import LEVELS\ndef density(): return sum(LEVELS)",
+               "sea.LEVELS.append(3)\nshow(hidden)", "--pool", pool, REMEDY="undo")
+    assert (done.returncode, done.stdout) == (0, "refused 1\n"), done.stderr
+
+
 @pytest.mark.parametrize("word", ["sea.handle", "sea"])
 def test_the_word_covers_only_what_it_names_and_the_module_may_give_it(tmp_path, pool, word):  # noqa: F811
     done = run(tmp_path, f"""

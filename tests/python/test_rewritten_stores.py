@@ -132,6 +132,15 @@ def test_the_order_is_compared_although_the_dataset_is_not_as_it_was_opened(prep
         bw.compute(sea.u + 0, processes=1)
 
 
+@pytest.mark.parametrize("chunks", [None, {}])
+@pytest.mark.parametrize("before", [lambda u: u, lambda u: u.cumsum("x")], ids=["as stored", "of a formula"])
+@pytest.mark.parametrize("reorder", [lambda sea: sea.roll(lat=2, roll_coords=True),
+                                     lambda sea: sea.isel(lat=slice(None, None, -1)).copy(deep=True)],
+                         ids=["rolled", "reversed"])
+def test_a_store_that_is_written_again_in_the_order_that_the_script_has_made(reorder, before, chunks):
+    right_and_then_refused(lambda sea: reorder(before(sea.u.chunk())), lambda sea: sea, chunks, reorder(currents()))
+
+
 def test_cached_dates_are_compared_if_only_they_are_newer_than_the_script(monkeypatch):
     run_of("2021-01-04").to_zarr("run.zarr")
     (run := xr.open_dataset("run.zarr")).valid_time.values

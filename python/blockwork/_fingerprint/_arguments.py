@@ -112,6 +112,10 @@ def as_name(name: Any) -> str:
     return os.fsdecode(name) if isinstance(name, os.PathLike) else str(name)
 
 
+def is_in_library_call() -> bool:
+    return bool(_present_call.get([]))
+
+
 def _present_naming() -> Naming:
     present = _present_call.get([])
     return present[0].naming if present else Naming()

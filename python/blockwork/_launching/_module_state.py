@@ -13,15 +13,12 @@ from typing import Any
 from .._errors import BadInput
 from .._fingerprint._code import is_analysts
 from .._fingerprint._digest import Digest
+from .._workers._refusals import refuse
 from ._may_differ import is_named
 from ._value_parts import is_cache, variables_in
 from ._variable_state import State, Survey
 
 _MAX_LISTED = 20
-
-
-class RefusedImport(BaseException):
-    """It is raised inside a callback, where `except Exception` must not swallow it."""
 
 
 def _variables_of(module: str) -> dict[str, Any]:
@@ -46,11 +43,15 @@ def _in_words(names: list[str], cached: Collection[str] = (), added: Collection[
         return f"{name.removeprefix('__main__.')}.cache_clear()" if name in cached else (
             f"importlib.reload({name.rpartition('.')[0]})")
 
+    # A module takes values from those that it has imported, and those come before it in `sys.modules`.
+    order = {module: number for number, module in enumerate(list(sys.modules))}
+    steps = dict.fromkeys(map(calls, sorted(names, key=lambda name: order.get(name.rpartition(".")[0], -1))))
     words = names if len(names) <= _MAX_LISTED else dict.fromkeys(name.rpartition(".")[0] for name in names)
-    return (f"a pool's machines load your code afresh, and cannot be shown to have your {_listed(names)}. If this "
-            "process has changed that, give your function what it needs as an argument, and undo the change: "
-            f"{'; '.join(dict.fromkeys(map(calls, names)))}. Or if each machine may have its own, as of a connection "
-            f"or of a cache that it fills in the same way, say so: bw.may_differ({', '.join(map(repr, words))})")
+    return (f"a pool's machines load your code afresh, and cannot be shown to have your {_listed(names)}. If a plugin "
+            "of yours sets that on being imported, import it inside your function. If this process has changed that, "
+            f"give your function what it needs as an argument, and undo the change: {'; '.join(steps)}. Or if each "
+            "machine may have its own, as of a connection or of a cache that it fills in the same way, say so: "
+            f"bw.may_differ({', '.join(map(repr, words))})")
 
 
 def refuse_cached_results(functions: Iterable[Any]) -> None:
@@ -103,6 +104,7 @@ class ModuleStates:
                       for module, variables in modules.items()}
         self._cached = {name for variables in modules.values() for name in _with_cached_results(variables)}
         self._pairs: dict[int, tuple[int, int, str]] = {}  # for the client's object: ours, its offset, and a variable
+        self._importing = 0  # the imports that a callback has begun and not ended
         self._owners: dict[int, tuple[int, str]] = {}  # for our object: the client's, and a variable
 
     def __getstate__(self) -> dict[str, Any]:
@@ -125,25 +127,30 @@ class ModuleStates:
                 found |= {name, first, other}
         return found
 
-    def _refusal(self, modules: Iterable[str]) -> str | None:
+    def _differing(self, modules: Iterable[str]) -> set[str]:
         differing: set[str] = set()
-        added: set[str] = set()
-        cached = set(self._cached)
         for module in modules:
             sent, variables = self._sent[module], _variables_of(module)
             differing |= sent.keys() ^ variables.keys()
-            added |= sent.keys() - variables.keys()
-            cached -= _with_cached_results(variables)  # The import fills these, so emptying them is no remedy.
             for name in (name for name in sent if name in variables):
                 own = sent[name].hash and self.survey.state_of(name, variables[name], sent[name])
                 is_equal = own and own.hash == sent[name].hash
                 differing |= self._shared_otherwise(name, sent[name], own) if own and is_equal else {name}
-        return _in_words(sorted(differing), cached, added) if differing else None
+        return differing
+
+    def _refusal(self, differing: set[str]) -> str:
+        modules = {name.rpartition(".")[0] for name in differing} & sys.modules.keys()
+        variables = {name: one for module in modules for name, one in _variables_of(module).items()}
+        # If the import fills a cache, then emptying it is no remedy.
+        return _in_words(sorted(differing), self._cached - _with_cached_results(variables), differing - variables.keys())
+
+    def _loaded(self) -> list[str]:
+        return [name for name in self._sent if name in sys.modules]
 
     def check(self, after_import: Callable[[], None]) -> None:
         """On a machine, once it has loaded the job. A module that a callback imports later is compared then."""
-        if message := self._refusal([name for name in self._sent if name in sys.modules]):
-            raise BadInput(message)
+        if differing := self._differing(self._loaded()):
+            raise BadInput(self._refusal(differing))
         self._after_import = after_import
         sys.meta_path.insert(0, self)
 
@@ -156,11 +163,19 @@ class ModuleStates:
         execute = spec.loader.exec_module
 
         def execute_and_compare(module: ModuleType) -> None:
-            execute(module)
-            if module.__name__ == name:  # The loader of an archive serves all of its modules.
-                if message := self._refusal([name]):
-                    raise RefusedImport(message)
-                self._after_import()
+            if module.__name__ != name:  # The loader of an archive serves all of its modules.
+                return execute(module)
+            # An import may set variables of earlier modules, in which the client has had it done already.
+            earlier = [] if self._importing else [one for one in self._loaded() if one != name]
+            changed_by_callbacks = self._differing(earlier)
+            self._importing += 1
+            try:
+                execute(module)
+            finally:
+                self._importing -= 1
+            if differing := self._differing([name]) | (self._differing(earlier) - changed_by_callbacks):
+                refuse(self._refusal(differing))
+            self._after_import()
 
         setattr(spec.loader, "exec_module", execute_and_compare)
         return spec

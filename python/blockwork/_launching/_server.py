@@ -22,6 +22,7 @@ from typing import Any, NoReturn
 from .. import _engine
 from .._errors import BadInput, JobFailed
 from .._fingerprint import _code, _identity
+from .._workers._refusals import raise_if_refused
 from . import _freezing, _node, _pool, _pool_jobs  # noqa: F401, since most jobs need the last
 
 
@@ -59,6 +60,7 @@ def _run(payload: Path) -> Any:
     task, fingerprint = _freezing.thaw(unpickler), _freezing.thaw(unpickler)
     del contents, file, unpickler
     value = task(fingerprint.check)
+    raise_if_refused()
     if _identity.downloads and hasattr(value, "load"):  # Those end with this process.
         value = value.load()
     return value, fingerprint.generators.states()

@@ -77,6 +77,7 @@ class Job(StatisticsSteps, OutputSteps, AlgorithmSteps, SlidingSteps):
         self._meanwhile: Callable[[], Any] | None = None  # runs on a thread while the workers do
         self._useful_processes: int | None = None  # set if it is a call of the library
         self._open_scopes: list[tuple[str, int]] = []  # the loops and conditions, with their counts or periods
+        self._updated: list[Merged] = []
         self._unused_scopes = 0
         self._compares_dimensions = False
         self._scans_windows = False
@@ -324,7 +325,8 @@ class Job(StatisticsSteps, OutputSteps, AlgorithmSteps, SlidingSteps):
     def update(self, carried: Merged[T], value: Merged[T]) -> None:
         """From here on, `carried` has the value that `value` has here, as after an assignment in a serial program.
 
-        So a loop can carry a value from one iteration to the next. It takes no round.
+        So a loop can carry a value from one iteration to the next. It takes no round. Every other name of that merge,
+        as after `old = carried`, gets the new value too.
 
         Example:
             >>> import blockwork as bw, operator
@@ -338,6 +340,8 @@ class Job(StatisticsSteps, OutputSteps, AlgorithmSteps, SlidingSteps):
             64
         """
         _carrying.check_update(self.grid, carried, value)
+        self._variables.check(value)  # This step reads it, as a callback would.
+        self._updated.append(carried)
         self._plan.update(carried._index, value._index)
 
     def merge_along(self, axes: int | Hashable | Sequence[int | Hashable],
@@ -507,6 +511,7 @@ class Job(StatisticsSteps, OutputSteps, AlgorithmSteps, SlidingSteps):
             raise BadInput("call run() after the `with` statements, once all steps are declared")
         if self._unused_scopes > 0:
             raise BadInput("loops and conditions need `with`, as in `with job.repeat(3):`")
+        _carrying.refuse_copies(self._variables, self._updated)
         self.grid._dimensions.check_labels()
         run_options = _options.run_options(self._options | options)
         if _engine.is_for_pool(run_options):
@@ -749,7 +754,9 @@ class Job(StatisticsSteps, OutputSteps, AlgorithmSteps, SlidingSteps):
     @contextlib.contextmanager
     def _enter(self, kind: tuple[str, int], begin: Callable[[], int], close: Callable[[int], None]) -> Iterator[None]:
         self._unused_scopes -= 1
-        handles = _carrying.Handles(self.grid, self._variables, kind[0], self._open_scopes)
+        may_be_named = not _arguments.is_in_library_call() and any(
+            isinstance(step.returned, (Merged, dict, list, tuple)) for step in self._history.steps)
+        handles = _carrying.Handles(self.grid, self._variables, kind[0], self._open_scopes, may_be_named)
         scope = begin()
         self._open_scopes.append(kind)
         yield  # after an exception the scope stays open, and so the half-made plan cannot run

@@ -119,21 +119,31 @@ def kind_of(graph: Any, name: Any) -> Kind:
     return _kinds[id(layer)]
 
 
+def _reorders(index: Any) -> bool:
+    return type(index) is np.ndarray or (type(index) is slice and (index.step or 1) < 0)
+
+
 def _picks(layer: Any) -> bool:
     takes = functions()["_getitem"], functions()["concatenate_arrays"]
     return any(any(function is one for one in takes) or any(
-        type(index) is tuple and np.ndarray in map(type, index) for index in args)
+        type(index) is tuple and any(map(_reorders, index)) for index in args)
         for function, args, _ in map(call_in, layer.values()))
 
 
 def has_permutation(graph: Any, without: Iterable[Any] = ()) -> bool:
-    """Whether a layer picks all the cells beneath it by a list of positions, as `sortby` does.
+    """Whether a layer takes all the cells beneath it in another order: by a list of positions, as `sortby` does,
+    backwards, or by joining slices, as `roll` does.
 
     The layers of the graphs in `without` do not count.
     """
     def shape_of(name: Any) -> Any:
         return (graph.layers[name].collection_annotations or {}).get("shape")
 
-    return any(kind_of(graph, name) in (Kind.SLICING, Kind.REARRANGING)
-               and shape_of(name) in map(shape_of, graph.dependencies[name]) and _picks(graph.layers[name])
-               for name in graph.layers.keys() - {name for one in without for name in one.layers})
+    def joins_slices(name: Any) -> bool:
+        parts = graph.dependencies[name]
+        wholes = {whole for part in parts for whole in graph.dependencies[part]}
+        return len(parts) > 1 and list(map(shape_of, wholes)) == [shape_of(name)]
+
+    return any(kind_of(graph, name) in (Kind.SLICING, Kind.REARRANGING) and (joins_slices(name) or (
+        shape_of(name) in map(shape_of, graph.dependencies[name]) and _picks(graph.layers[name])))
+        for name in graph.layers.keys() - {name for one in without for name in one.layers})

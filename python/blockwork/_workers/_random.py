@@ -20,6 +20,7 @@ import numpy.random
 from .._fingerprint._code import is_analysts, names_in_code
 from .._errors import BadInput
 from ._pickling import Tagged
+from ._refusals import raise_if_refused
 
 _GOLDEN_RATIO = 0x9E3779B97F4A7C15
 _MAX_SEEDED_FOR_OTHER_BLOCKS = 64
@@ -213,7 +214,9 @@ class Generators:
                 seeder(seed)
             for generators in self._lists:
                 generators.seed_if_short(seed)
-            return Tagged(combine(earlier.value, later.value), earlier.first_seed, later.last_seed)
+            combined = combine(earlier.value, later.value)
+            raise_if_refused()
+            return Tagged(combined, earlier.first_seed, later.last_seed)
 
         return self._for_engine(seed_and_combine)
 
@@ -227,6 +230,7 @@ class Generators:
                 seeder(seed)
             unseeded = [one for generators in self._lists for one in generators.seed(seed, lent)]
             returned = call(lent, *arguments)
+            raise_if_refused()
             if any(_state_of(generator) != state for generator, state in unseeded):
                 raise BadInput("a list has as many generators as the job has blocks, so each block may draw only from "
                                "[block.id]: use np.random.default_rng([block.seed, member]) instead, or other blocks")
