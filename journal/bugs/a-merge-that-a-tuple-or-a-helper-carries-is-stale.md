@@ -13,4 +13,4 @@ So did `self.sums["heat"] = ...`, an `OrderedDict`, and a plain variable if the 
 
 **Test.** `test_an_assignment_that_the_plan_would_not_follow_is_refused`.
 
-**Cost.** A `with` statement that follows a merge walks the script's containers once or twice. Calls of the library now walk nothing.
+**Cost.** A `with` statement that follows a merge walks the script's containers once or twice. With a list of 300,000 dicts in the script that took 5.3 s at first, and 0.3 s once plain data was passed over in bulk. Calls of the library now walk nothing.

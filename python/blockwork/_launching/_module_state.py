@@ -141,8 +141,8 @@ class ModuleStates:
     def _refusal(self, differing: set[str]) -> str:
         modules = {name.rpartition(".")[0] for name in differing} & sys.modules.keys()
         variables = {name: one for module in modules for name, one in _variables_of(module).items()}
-        # If the import fills a cache, then emptying it is no remedy.
-        return _in_words(sorted(differing), self._cached - _with_cached_results(variables), differing - variables.keys())
+        cached = self._cached - _with_cached_results(variables)  # If the import fills one, emptying it is no remedy.
+        return _in_words(sorted(differing), cached, differing - variables.keys())
 
     def _loaded(self) -> list[str]:
         return [name for name in self._sent if name in sys.modules]

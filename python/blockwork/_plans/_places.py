@@ -51,6 +51,17 @@ def _members(value: Any) -> Iterator[tuple[str, Any, Any]]:
     yield from ((".{}", name, one) for name, one in _attributes(value) if gc.is_tracked(one))
 
 
+def _is_plain_data(value: Any) -> bool:
+    """A quick test for a large table of numbers and texts. It may say no for one that is deeply nested."""
+    level = [value]
+    for _ in range(4):
+        if not set(map(type, level)) <= {dict, list, tuple}:
+            return False
+        tracked = list(filter(gc.is_tracked, gc.get_referents(*level)))
+        level = list(dict(zip(map(id, tracked), tracked)).values())
+    return not level
+
+
 def _in_words(path: tuple) -> str:
     parts = []
     while path:
@@ -72,7 +83,7 @@ def merges_in(frames: list[FrameType], grid: Grid) -> dict[tuple[int, str], Merg
             if issubclass(type(value), Merged):
                 if value._grid is grid:
                     found[number, _in_words(path)] = value
-            elif id(value) not in seen and id(value) not in barren:
+            elif id(value) not in seen and id(value) not in barren and not _is_plain_data(value):
                 seen[id(value)] = value
                 queue += [((path, form, key), one) for form, key, one in _members(value)]
         if len(found) == count:
