@@ -25,7 +25,7 @@ An array that proves a whole coordinate stamps its opening, so that the other ar
 | Only age and stamps | It refuses the quick start in a notebook, and any script that writes a file and opens it. |
 | Accept only whole coordinates | It refuses `sst.sel(time="2020")`. A selection can be compared exactly, so it stays. |
 | Accept any labels that equal the store's | `sortby("lat")` then passes for a store that was written again in that order, with its rows upside down. So a permutation in the graph demands the comparison by position. |
-| Accept a `roll`, since it mostly leaves the labels alone | The graph is the same with `roll_coords=True`, and that [gave a wrong answer](bugs/a-rolled-or-reversed-array-passes-for-a-rewritten-store.md). To accept only monotonic labels would still miss a store whose seam is mended by a roll. |
+| Accept a `roll`, since it mostly leaves the labels alone | The graph is the same with `roll_coords=True`, and that [gave a wrong answer](bugs/a-rolled-or-reversed-array-passes-for-a-rewritten-store.md). To refuse every roll broke promise 208, so labels must be monotonic. That [misses a seam which a roll mends](bugs/a-roll-that-mends-a-seam-passes-for-a-rewritten-store.md). |
 | Drop the handle's proof too | Not done. It is exact, takes 20 lines, and spares most NetCDF files the new function. |
 
 The kept Dataset had hidden two faults in the test of age. A file that was written less than a second before the script counted as new, so `cdo ... && python analysis.py` would have been refused by chance. That margin now applies only to times in whole seconds.

@@ -9,8 +9,8 @@ A formula that was reversed by a slice and copied did the same. `bw.open_dataset
 
 **Cause.** The array's labels equalled the store's, which counts as a proof unless the graph permutes the cells. Only picks by a list of positions counted as that.
 
-**Fix.** A slice that runs backwards, and a join of slices of one array that has that array's shape, count too.
+**Fix.** A slice that runs backwards counts too. So does a join of an array's slices, for an axis whose labels are not monotonic.
 
 **Test.** `test_a_store_that_is_written_again_in_the_order_that_the_script_has_made`.
 
-**Cost.** The graph does not show whether `roll` has moved the labels too. So any `roll` of a store that is newer than the process may need `bw.open_dataset`.
+**Cost.** A new store whose labels are out of order may need `bw.open_dataset` for any `roll`. [One case is left](a-roll-that-mends-a-seam-passes-for-a-rewritten-store.md).

@@ -13,6 +13,7 @@
 | [A callback swallows the refusal of an import](../bugs/a-callback-can-swallow-the-refusal-of-an-import.md) | wrong answer | fixed |
 | [A late import changes an earlier module](../bugs/a-late-import-changes-a-module-that-a-pool-has-compared.md) | wrong answer | fixed |
 | [A rolled array over a rewritten store](../bugs/a-rolled-or-reversed-array-passes-for-a-rewritten-store.md) | wrong answer | fixed |
+| [A roll that mends a seam](../bugs/a-roll-that-mends-a-seam-passes-for-a-rewritten-store.md) | wrong answer | open |
 | [The remedy for two modules](../bugs/the-remedy-for-a-pools-modules-does-not-work.md) | lesser fault | fixed |
 | [New machines put off a redo](../bugs/new-machines-put-off-the-redo-of-a-lost-copy.md) | lesser fault | open |
 

@@ -1,5 +1,6 @@
 """A store that was rewritten is refused, whatever formula the call is given."""
 
+import contextlib
 import gc
 import os
 
@@ -139,6 +140,16 @@ def test_the_order_is_compared_although_the_dataset_is_not_as_it_was_opened(prep
                          ids=["rolled", "reversed"])
 def test_a_store_that_is_written_again_in_the_order_that_the_script_has_made(reorder, before, chunks):
     right_and_then_refused(lambda sea: reorder(before(sea.u.chunk())), lambda sea: sea, chunks, reorder(currents()))
+
+
+@pytest.mark.known_issue("a-roll-that-mends-a-seam-passes-for-a-rewritten-store")
+def test_and_one_whose_seam_that_mends():
+    sea = currents().sortby(["time", "lat"])
+    sea.roll(lat=2, roll_coords=True).to_zarr("sea.zarr")
+    mended = xr.open_zarr("sea.zarr").u.roll(lat=2, roll_coords=True)
+    sea.to_zarr("sea.zarr", mode="w")
+    with contextlib.suppress(bw.BadInput):
+        xr.testing.assert_equal(bw.compute(mended, processes=1), sea.u)
 
 
 def test_cached_dates_are_compared_if_only_they_are_newer_than_the_script(monkeypatch):

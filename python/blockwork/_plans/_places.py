@@ -44,6 +44,7 @@ def _members(value: Any) -> Iterator[tuple[str, Any, Any]]:
     items: Iterable[tuple[Any, Any]] = ()
     if issubclass(type(value), dict):
         items = list(dict.items(value))
+    kind: Any
     for kind in list, tuple, collections.deque:
         if issubclass(type(value), kind) and any(map(gc.is_tracked, kind.__iter__(value))):
             items = enumerate(list(kind.__iter__(value)))
