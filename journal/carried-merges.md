@@ -12,6 +12,8 @@ No option here was timed, since they differ in meaning and not in speed.
 | An update that is itself a merge of the first block's value | It needs no change to the engine, but costs a whole merge in each iteration. |
 | **A step `Update`, which each worker applies as it unrolls the plan** | Chosen. It takes no round and no message. A round keeps the merged values after each of its updates, so the local steps before one see the old value. A commit still holds only the values at the start of a round. |
 
+At first `update` took any `Merged`. That was a wrong guess: [every copy of the handle followed it](bugs/a-copy-of-a-merge-follows-its-update.md). So a carried value now has a type of its own.
+
 ## Refusing the assignment
 
 C++ sees every assignment. It refuses one inside a loop or a condition if the variable names a merge from before that scope. This also refuses a variable that two loops use in turn, which may be right.

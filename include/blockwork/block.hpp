@@ -52,7 +52,7 @@ struct Site {
 }  // namespace detail
 
 // Names the result of a merge. Later callbacks read it with Block::get, and main with Result::get.
-// It is a small value: capture it by copy. To carry a value around a loop, use Job::update.
+// It is a small value: capture it by copy. To carry a value around a loop, use Job::carry.
 template <class T>
 struct Merged {
   Merged(const Merged&) = default;
@@ -74,6 +74,24 @@ struct Merged {
   std::uint32_t job = 0;  // its serial number
 };
 
+// A variable of the plan, from Job::carry, which Job::update changes. It is read as a Merged is.
+// The job owns it, and callbacks capture it by reference. It cannot be copied, since a copy could
+// not both follow the updates, as a capture must, and keep the old value, as a copy should.
+template <class T>
+class Carried {
+ public:
+  explicit Carried(Merged<T> slot) : slot_(slot) {}
+  Carried(const Carried&) = delete;  // Write `auto&` and `[&]`, or make a copy by job.carry().
+  Carried& operator=(const Carried&) = delete;  // Call job.update().
+
+ private:
+  template <class State>
+  friend class Job;
+  friend class MergedValues;
+
+  Merged<T> slot_;
+};
+
 // The latest result of each merge. A worker decodes each once, for all of its blocks.
 class MergedValues {
  public:
@@ -88,12 +106,17 @@ class MergedValues {
     }
     if (merged.index >= values_.size() || !values_[merged.index]) {
       throw std::logic_error(
-          "a merged value was read before its merge had run: to carry one around a loop, merge "
-          "before the loop, and call job.update(carried, job.merge(...)) inside it");
+          "a merged value was read before its merge had run: to carry one around a loop, use "
+          "job.carry and job.update");
     }
     const Value& value = *values_[merged.index];
     if (!value.decoded) value.decoded = std::make_shared<const T>(from_bytes<T>(value.bytes));
     return *static_cast<const T*>(value.decoded.get());
+  }
+
+  template <class T>
+  const T& get(const Carried<T>& carried) const {
+    return get(carried.slot_);
   }
 
   bool are_of_job(std::uint32_t serial) const { return job_ == 0 || serial == job_; }
@@ -141,6 +164,10 @@ class PlanContext {
   template <class T>
   const T& get(Merged<T> merged) const {
     return values_->get(merged);
+  }
+  template <class T>
+  const T& get(const Carried<T>& carried) const {
+    return values_->get(carried);
   }
 
   // For the library's own use, to seed the generators of a condition.

@@ -46,6 +46,12 @@ struct Result {
     return values.get(merged);
   }
 
+  // The last value of a variable of the plan, as a copy.
+  template <class T>
+  T get(const Carried<T>& carried) const {
+    return values.get(carried);
+  }
+
   // Throws std::logic_error if that gather belongs to another job.
   template <class T>
   std::vector<T> get(Gathered<T> gathered) const {

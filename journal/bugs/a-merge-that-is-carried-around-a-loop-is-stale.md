@@ -9,7 +9,7 @@ In Python the same came of `lambda state, block, total=total: ...`, which is the
 
 **Cause.** A `Merged` names one step of the plan. The body of a loop is declared once, so an assignment in it happens once, after the earlier callbacks have taken their copies.
 
-**Fix.** `Job.update(carried, value)` is a step of the plan, and the assignment is refused. [The design](../carried-merges.md) has the options.
+**Fix.** `Job.carry` makes a variable of the plan, `Job.update` is a step that changes it, and the assignment is refused. [The design](../carried-merges.md) has the options.
 
 **Test.** `test_carried_merges.py`, `Callbacks.AMergedFromBeforeAScopeIsNotAssignedInsideIt` and `test_a_loop_carries_a_merged_value_by_update_through_a_death`.
 

@@ -13,4 +13,4 @@ A formula that was reversed by a slice and copied did the same. `bw.open_dataset
 
 **Test.** `test_a_store_that_is_written_again_in_the_order_that_the_script_has_made`.
 
-**Cost.** A new store whose labels are out of order may need `bw.open_dataset` for any `roll`. [One case is left](a-roll-that-mends-a-seam-passes-for-a-rewritten-store.md).
+**Cost.** A new store whose labels are out of order may need `bw.open_dataset` for any `roll`. [A later fix covers every roll](a-roll-that-mends-a-seam-passes-for-a-rewritten-store.md).

@@ -4,7 +4,7 @@
 # conda's, could no longer import `ssl`.
 import ssl as _ssl  # noqa: F401
 
-from ._plans._block import Answer, Block, Merged, PlanContext, Outbox, RoutedOutbox
+from ._plans._block import Answer, Block, Carried, Merged, PlanContext, Outbox, RoutedOutbox
 from ._eddies._census import census
 from ._eddies._labels import open_labels
 from ._eddies._tracks import tracks
@@ -32,8 +32,8 @@ from ._plans._result import Result
 from ._calls._statistics import histogram, quantile, reduce, top
 
 __all__ = [
-    "Answer", "BadInput", "Block", "Grid", "Job", "JobFailed", "Links", "Merged", "PlanContext", "Outbox",
-    "RoutedOutbox", "Result", "Table", "Windows", "arguments", "census", "open_labels", "tracks",
+    "Answer", "BadInput", "Block", "Carried", "Grid", "Job", "JobFailed", "Links", "Merged", "PlanContext",
+    "Outbox", "RoutedOutbox", "Result", "Table", "Windows", "arguments", "census", "open_labels", "tracks",
     "CurvilinearGrid", "ModelGrid", "faces_to_cells",
     "Pool", "connect", "write_by_rename",
     "Dataset", "Variable", "open", "open_dataset",

@@ -36,8 +36,9 @@ Source source_in_state(Callback find) {
 }
 
 template <class Context>
-nb::object read_in_callback(const NativeMerge& merge, const Borrowed<const Context>& now) {
-  return merge.of_context(now.get());
+nb::object read_in_callback(const NativeMerge& merge, const Borrowed<const Context>& now,
+                            std::uint32_t index) {
+  return merge.of_context(now.get(), index);
 }
 
 }  // namespace
@@ -63,8 +64,8 @@ bw::Values values_of(nb::handle array, const bw::Box& box) {
 void bind_fields(nb::module_& module) {
   nb::class_<NativeMerge>(module, "NativeMerge")
       .def_ro("index", &NativeMerge::index)
-      .def("read", [](const NativeMerge& merge,
-                      const bw::Result& result) { return merge.of_result(result); })
+      .def("read", [](const NativeMerge& merge, const bw::Result& result,
+                      std::uint32_t index) { return merge.of_result(result, index); })
       .def("read", read_in_callback<bw::Block>)
       .def("read", read_in_callback<bw::PlanContext>);
   nb::class_<bw::Field>(module, "Input").def("__init__", make_field);

@@ -50,12 +50,17 @@ struct NativeMerge {
   template <class T>
   NativeMerge(bw::Merged<T> merged, auto to_python)
       : index(merged.index),
-        of_result([=](const bw::Result& result) { return to_python(result.get(merged)); }),
-        of_context([=](const bw::PlanContext& now) { return to_python(now.get(merged)); }) {}
+        of_result([=](const bw::Result& result, std::uint32_t at) {
+          return to_python(result.get(bw::Merged<T>(at, merged.job)));
+        }),
+        of_context([=](const bw::PlanContext& now, std::uint32_t at) {
+          return to_python(now.get(bw::Merged<T>(at, merged.job)));
+        }) {}
 
   std::uint32_t index;
-  std::function<nb::object(const bw::Result&)> of_result;
-  std::function<nb::object(const bw::PlanContext&)> of_context;
+  // These take `index`, or that of a value which carries this merge's result.
+  std::function<nb::object(const bw::Result&, std::uint32_t)> of_result;
+  std::function<nb::object(const bw::PlanContext&, std::uint32_t)> of_context;
 };
 
 }  // namespace engine

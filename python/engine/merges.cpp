@@ -95,6 +95,7 @@ void bind_merges(nb::module_& module, nb::class_<Job>& job) {
   nb::class_<bw::MergeHints>(module, "MergeHints")
       .def(nb::init<std::vector<std::uint32_t>, bw::Split>());
   job.def("merge", merge)
+      .def("new_value", [](Job& job) { return job.plan().merge_count++; })
       .def("update",
            [](Job& job, std::uint32_t target, std::uint32_t source) {
              job.plan().add(bw::detail::Update{target, source});

@@ -47,9 +47,10 @@ void check_handle_may_change(std::uint32_t job, std::uint32_t merge) {
   if (scope == open_scopes.rend() || merge >= scope->merges_before) return;
   throw BadInput(
       "a Merged from before a loop or a condition is assigned inside it, but its steps are "
-      "declared only once, and would not follow that: in place of `sum = job.merge(...)`, write "
-      "`job.update(sum, job.merge(...))`. Every copy of it follows that too, so put the update "
-      "after the last step that reads the old value");
+      "declared only once, and would not follow that: begin with `auto& sum = "
+      "job.carry(job.merge(...))`, "
+      "capture that by reference, and in place of the assignment write `job.update(sum, "
+      "job.merge(...))`");
 }
 
 std::uint32_t next_serial() {
@@ -93,7 +94,7 @@ std::uint32_t Plan::add_merge(Merge merge, MergeHints merge_hints) {
 
 void Plan::add_update(Update update, std::uint32_t target_job, std::uint32_t source_job) {
   if (target_job != serial || source_job != serial) {
-    throw BadInput("update takes two merges of this job: give the first a value before the loop");
+    throw BadInput("carry and update take merges of this job, and not an unset Merged");
   }
   add(update);
 }

@@ -122,13 +122,31 @@ def test_a_gather_reads_the_last_merge_and_belongs_to_its_job(tmp_path):
 def test_a_loop_carries_a_merged_value_by_update_through_a_death(tmp_path):
     steps = """
         const auto count = [](Tile& tile) { return tile.list.size() + 1; };
-        const auto sum = job.merge(count, std::plus());
+        const auto first = job.merge(count, std::plus());
+        auto& sum = job.carry(first);
+        auto& old = job.carry(sum);
         job.repeat(8, [&] {
-          job.each([=](Tile& tile, const bw::Block& block) { tile.list.resize(block.get(sum)); });
+          job.each([&sum](Tile& tile, const bw::Block& block) { tile.list.resize(block.get(sum)); });
+          job.update(old, sum);
           job.update(sum, job.merge(count, std::plus()));
         });
-        return job.run().get(sum) == 1022 ? 0 : 3"""
+        const bw::Result result = job.run();
+        return result.get(first) == 2 && result.get(old) == 510 && result.get(sum) == 1022 ? 0 : 3"""
     compiled = compile_with(steps, f"-L{BUILD}", f"-Wl,-rpath,{BUILD}", "-lblockwork", "-o", tmp_path / "job")
     assert compiled.returncode == 0, compiled.stderr
     done = run(tmp_path / "job", *"--machines 3 --processes 1 --commit 3 --kill m1@8".split(), cwd=tmp_path)
     assert done.returncode == 0, done.stderr
+
+
+@pytest.mark.known_issue("a-merge-that-is-carried-at-the-end-of-a-list-is-stale")
+def test_a_merge_at_the_end_of_a_vector_is_carried_or_refused(tmp_path):
+    steps = """
+        const auto count = [](Tile& tile) { return tile.list.size() + 1; };
+        std::vector sums{job.merge(count, std::plus())};
+        job.repeat(8, [&] {
+          job.each([sum = sums.back()](Tile& tile, const bw::Block& block) { tile.list.resize(block.get(sum)); });
+          sums.push_back(job.merge(count, std::plus()));
+        });
+        return job.run().get(sums.back()) == 1022 ? 0 : 3"""
+    compile_with(steps, f"-L{BUILD}", f"-Wl,-rpath,{BUILD}", "-lblockwork", "-o", tmp_path / "job").check_returncode()
+    assert run(tmp_path / "job", "--processes", "1", cwd=tmp_path).returncode != 3

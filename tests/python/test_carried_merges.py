@@ -32,7 +32,7 @@ def taking(merged):
                                      dict(machines=3, kill="m0@9", commit=3, recovery="rollback"), dict(check=True)])
 def test_a_loop_reads_the_old_value_and_the_new_as_a_serial_one_does(run, options):
     job = ones()
-    old = total_of(job)
+    old = job.carry(total_of(job))
     with job.repeat(9):
         job.each(lambda x, block: x + block.get(old))
         new = total_of(job)
@@ -51,7 +51,7 @@ def test_a_loop_reads_the_old_value_and_the_new_as_a_serial_one_does(run, option
 
 def test_an_update_that_is_skipped_leaves_the_value_and_a_condition_sees_one_that_is_not(run):
     job = ones()
-    total = total_of(job)
+    total = job.carry(total_of(job))
     with job.repeat_while(lambda now: now.get(total) < 100):
         job.each(lambda x, block: x + block.get(total))
         with job.every(2):
@@ -62,13 +62,13 @@ def test_an_update_that_is_skipped_leaves_the_value_and_a_condition_sees_one_tha
 def test_a_step_of_the_library_is_carried_too(run):
     job = bw.Job(cells=8, blocks=2)
     job.load(np.arange(8.))
-    median = job.quantile(lambda cells: cells, 0.5)
+    median = job.carry(job.quantile(lambda cells: cells, 0.5))
     with job.repeat(2):
         job.each(lambda cells, block: cells + block.get(median))
         job.update(median, job.quantile(lambda cells: cells, 0.5))
     with pytest.raises(bw.BadInput, match="one kind"):
         job.update(median, job.merge(len, operator.add))
-    with pytest.raises(bw.BadInput, match="two merges of this job"):
+    with pytest.raises(bw.BadInput, match="merges of this job"):
         job.update(median, total_of(ones()))
     assert run(job).get(median) == 14
 
@@ -169,6 +169,12 @@ def under_a_context_manager_of_the_scripts(job):
         total = step(job, total)
 
 
+def at_the_end_of_a_list(job):
+    totals = [total_of(job)]
+    with job.repeat(3):
+        totals.append(step(job, totals[-1]))
+
+
 def read_only_by_the_condition(job):
     total = total_of(job)
     with job.repeat_while(lambda now, total=total: now.get(total) < 200):
@@ -176,7 +182,7 @@ def read_only_by_the_condition(job):
 
 
 def read_only_by_an_update(job):
-    total, previous = total_of(job), total_of(job)
+    total, previous = total_of(job), job.carry(total_of(job))
     with job.repeat(3):
         job.update(previous, total)
         total = total_of(job)
@@ -185,7 +191,7 @@ def read_only_by_an_update(job):
 @pytest.mark.parametrize("declare", [
     by_default_argument, by_closure, in_a_dict, in_an_object, by_a_swap, twice_in_an_iteration, in_a_condition,
     in_a_tuple, deep_in_an_object, in_a_body_that_a_helper_repeats, under_a_context_manager_of_the_scripts,
-    read_only_by_the_condition, read_only_by_an_update])
+    at_the_end_of_a_list, read_only_by_the_condition, read_only_by_an_update])
 def test_an_assignment_that_the_plan_would_not_follow_is_refused(declare):
     with pytest.raises(bw.BadInput, match=r"write `job.update\("):
         declare(ones())
@@ -194,36 +200,28 @@ def test_an_assignment_that_the_plan_would_not_follow_is_refused(declare):
 def test_a_callback_that_expects_a_copy_to_keep_the_old_value_is_refused(run):
     def grown(is_copied):
         job = ones()
-        total = total_of(job)
-        first = total if is_copied else total_of(job)
+        total = job.carry(total_of(job))
+        first = total if is_copied else job.carry(total)
         with job.repeat_while(lambda now: now.get(total) < 8 * now.get(first) and now.iteration < 9):
             job.each(lambda x: 2 * x)
             job.update(total, total_of(job))
         return run(job).get(total)
 
-    with pytest.raises(bw.BadInput, match="`first` and `total` name one merge.*a merge of its own"):
+    with pytest.raises(bw.BadInput, match="`first` and `total` are one carried value.*job.carry"):
         grown(is_copied=True)
     assert grown(is_copied=False) == 32
 
 
-@pytest.mark.known_issue("a-copy-of-a-merge-follows-its-update")
-def test_so_is_a_script_that_does(run):
+def test_a_merge_keeps_its_value_and_so_does_a_copy_by_carry(run):
     job = ones()
-    first = total = total_of(job)
-    with contextlib.suppress(bw.BadInput):
-        with job.repeat(3):
-            job.update(total, step(job, total))
-        assert run(job).get(first) == 4
-
-
-@pytest.mark.known_issue("a-merge-that-is-carried-at-the-end-of-a-list-is-stale")
-def test_a_merge_at_the_end_of_a_list_is_carried_or_refused(run):
-    job = ones()
-    totals = [total_of(job)]
-    with contextlib.suppress(bw.BadInput):
-        with job.repeat(3):
-            totals.append(step(job, totals[-1]))
-        assert run(job).get(totals[-1]) == 256
+    first = total_of(job)
+    total = job.carry(first)
+    with job.repeat(3):
+        old = job.carry(total)
+        job.update(total, step(job, total))
+    with pytest.raises(bw.BadInput, match="cannot be changed"):
+        job.update(first, total)
+    assert list(map(run(job).get, [first, old, total])) == [4, 64, 256]
 
 
 def test_a_variable_may_be_used_again_for_the_next_loop(run):

@@ -621,10 +621,10 @@ ARGUMENTS = {
     bw.top: dict(CALL, k=ONE_OR_TWO),
 }
 # These change no answer; or they start no job; or it is the census, whose cases are in test_census_in_process.py.
-# Those of a job's name are in test_skipped_jobs.py, and `update` has a test of its own below.
+# Those of a job's name are in test_skipped_jobs.py, and `carry` and `update` have one of their own below.
 WITHOUT_STEPS = {"block_memory", "leave_out_of_fingerprint", "like", "name_steps", "placement_hints", "record_settings",
                  "run", "self_contained", "slide", "arguments", "census", "connect", "faces_to_cells", "open",
-                 "open_dataset", "open_labels", "name", "may_differ", "write_by_rename", "update"}
+                 "open_dataset", "open_labels", "name", "may_differ", "write_by_rename", "carry", "update"}
 
 
 def test_every_argument_of_every_step_has_a_case():
@@ -688,7 +688,7 @@ def test_both_merges_of_an_update_count(monkeypatch):
         job = bw.Job(blocks=2)
         job.load(lambda: 0)
         merges = [job.merge(int, max) for _ in range(3)]
-        job.update(merges[carried], merges[value])
+        job.update(job.carry(merges[carried]), merges[value])
         with pytest.raises(Launched) as launched:
             job.run()
         return launched.value.args

@@ -345,7 +345,8 @@ def test_a_scripts_own_kinds_of_class_travel(jobs, pool, script):
 
 
 def test_a_loop_carries_a_merged_value(pool):
-    job, total = summing(lambda block: 1)
+    job, first = summing(lambda block: 1)
+    total = job.carry(first)
     with job.repeat(2):
         job.each(lambda state, block: block.get(total))
         job.update(total, job.merge(lambda state: state, lambda a, b: a + b))

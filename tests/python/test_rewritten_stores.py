@@ -142,7 +142,6 @@ def test_a_store_that_is_written_again_in_the_order_that_the_script_has_made(reo
     right_and_then_refused(lambda sea: reorder(before(sea.u.chunk())), lambda sea: sea, chunks, reorder(currents()))
 
 
-@pytest.mark.known_issue("a-roll-that-mends-a-seam-passes-for-a-rewritten-store")
 def test_and_one_whose_seam_that_mends():
     sea = currents().sortby(["time", "lat"])
     sea.roll(lat=2, roll_coords=True).to_zarr("sea.zarr")

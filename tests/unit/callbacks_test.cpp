@@ -88,6 +88,9 @@ TEST(Callbacks, AMergedFromBeforeAScopeIsNotAssignedInsideIt) {
   }));
 }
 
+static_assert(!std::is_copy_constructible_v<Carried<int>> &&
+                  !std::is_convertible_v<const Carried<int>&, Merged<int>>,
+              "a copy would follow the updates of the original");
 static_assert(!std::is_copy_constructible_v<Writer> && !std::is_copy_constructible_v<Reader>,
               "serialize(auto archive) would write to a copy");
 static_assert(!std::is_reference_v<decltype(Result().get(Merged<Text>()))>,

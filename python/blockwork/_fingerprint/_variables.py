@@ -136,8 +136,8 @@ class Variables:
             if isinstance(first, Merged) and isinstance(value, Merged) and value is not first:
                 raise BadInput(
                     f"`{name}` has changed since an earlier step that uses it was declared, but callbacks "
-                    f"run later, and all would see its last merge: in place of `{name} = job.merge(...)`, write "
-                    f"`job.update({name}, job.merge(...))`, or use another name")
+                    f"run later, and all would see its last merge: begin with `{name} = job.carry(job.merge(...))`, "
+                    f"and then write `job.update({name}, job.merge(...))`; or use another name")
             if not _is_same(first, value):
                 raise BadInput(
                     f"`{name}` has changed since an earlier step that uses it was declared, but "

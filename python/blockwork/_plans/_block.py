@@ -43,10 +43,10 @@ class Merged(Generic[T]):
         """`holder` is the engine's result, block or context."""
         if grid is not self._grid:
             raise LookupError("that merged value is another job's; read it from that job's result")
-        return self._decode(holder, writable)
+        return self._decode(holder, self._index, writable)
 
-    def _decode(self, holder: Any, writable: bool) -> T:
-        parts = [bytearray(part) if writable else memoryview(part).toreadonly() for part in holder.parts(self._index)]
+    def _decode(self, holder: Any, index: int, writable: bool) -> T:
+        parts = [bytearray(part) if writable else memoryview(part).toreadonly() for part in holder.parts(index)]
         return _pickling.untagged(_pickling.unpack(parts))
 
 
@@ -57,8 +57,25 @@ class NativeMerged(Merged[T]):
         super().__init__(grid, merge.index)
         self._merge, self._convert, self._kind = merge, convert, kind
 
-    def _decode(self, holder: Any, writable: bool) -> T:
-        return self._convert(self._merge.read(holder))
+    def _decode(self, holder: Any, index: int, writable: bool) -> T:
+        return self._convert(self._merge.read(holder, index))
+
+
+class Carried(Merged[T]):
+    """A variable of the plan, from `Job.carry`, which `Job.update` changes in place. It is read as a `Merged` is.
+
+    As with a list, `other = carried` only gives it a second name. `job.carry(carried)` makes a copy.
+    """
+
+    def __init__(self, first: Merged[T], index: int) -> None:
+        super().__init__(first._grid, index)
+        self._first, self._kind = first, first._kind
+
+    def __repr__(self) -> str:
+        return "<a carried value: read it with job.run().get(...) or block.get(...)>"
+
+    def _decode(self, holder: Any, index: int, writable: bool) -> T:
+        return self._first._decode(holder, index, writable)
 
 
 class Answer(Generic[T]):

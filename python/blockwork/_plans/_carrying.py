@@ -5,7 +5,7 @@
         job.each(lambda state, block, total=total: block.get(total))
         total = job.merge(...)
 
-The body of a `with` runs once, so every iteration would read the first merge. `Job.update` is the way to write this.
+The body of a `with` runs once, so every iteration would read the first merge. `Job.carry` is the way to write this.
 """
 
 from collections.abc import Collection
@@ -14,14 +14,21 @@ from typing import Any
 from .._errors import BadInput
 from .._fingerprint._code import variables_of
 from .._fingerprint._variables import Variables
-from ._block import Merged
+from ._block import Carried, Merged
 from ._grid import Grid
 from ._places import declaring_frames, merges_in
 
 
+def check_value(grid: Grid, value: Any) -> None:
+    if not (isinstance(value, Merged) and value._grid is grid):
+        raise BadInput("carry and update take merges of this job, as in job.carry(job.merge(...))")
+
+
 def check_update(grid: Grid, carried: Any, value: Any) -> None:
-    if not all(isinstance(one, Merged) and one._grid is grid for one in (carried, value)):
-        raise BadInput("update takes two merges of this job: give the first a value by a merge before the loop")
+    check_value(grid, carried)
+    check_value(grid, value)
+    if not isinstance(carried, Carried):
+        raise BadInput("a merge's result cannot be changed: make the first argument of update with job.carry(...)")
     if carried._kind != value._kind:
         raise BadInput("update takes two merges of one kind, such as two of job.merge or two of job.histogram")
 
@@ -34,9 +41,8 @@ def refuse_copies(variables: Variables, updated: Collection[Merged]) -> None:
         named |= dict(zip(reversed(code.co_varnames[:code.co_argcount]), reversed(defaults)))
         for merged in updated:
             if len(names := [name for name, one in named.items() if one is merged]) > 1:
-                raise BadInput(f"`{names[0]}` and `{names[1]}` name one merge, so `update` changes both. To keep an "
-                               "earlier value, give it a merge of its own; or give the new merge another name, and "
-                               "call `update` after the last step that reads the old one")
+                raise BadInput(f"`{names[0]}` and `{names[1]}` are one carried value, so `update` changes both. "
+                               f"To keep an earlier value, make the second by job.carry({names[0]})")
 
 
 class Handles:
@@ -63,6 +69,6 @@ class Handles:
             changed = [place for place in changed if id(self._before[place]) in held]
         for name in [*sorted((name for _, name in changed), key=len), *self._variables.changed_merges()]:
             raise BadInput(f"`{name}` is assigned inside a loop or a condition, but its steps are declared only once, "
-                           f"and would not follow that: in place of `{name} = job.merge(...)`, write "
-                           f"`job.update({name}, job.merge(...))`. Every copy of it follows that too, so put the "
-                           "update after the last step that reads the old value")
+                           f"and would not follow that: begin with `{name} = job.carry(job.merge(...))`, and in "
+                           f"place of the assignment write `job.update({name}, job.merge(...))`. To keep its old "
+                           f"value, write `old = job.carry({name})`")

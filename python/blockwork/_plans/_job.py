@@ -17,7 +17,7 @@ from .._writing._outputs import Table
 from . import _carrying, _fields, _fold_swap, _ghosts, _merging, _sources
 from ._algorithm_steps import AlgorithmSteps
 from .._fingerprint._arguments import describes_its_steps
-from ._block import Answer, Merged, Outbox, PlanContext, RoutedOutbox, takes_block, with_block
+from ._block import Answer, Carried, Merged, Outbox, PlanContext, RoutedOutbox, takes_block, with_block
 from .._reading._adjacency import Adjacency
 from .._fingerprint._code import hash_of_extensions, is_analysts_code
 from .._fingerprint._digest import Digest, as_input, digest_of
@@ -36,8 +36,8 @@ from .._fingerprint._variables import Variables
 
 T = TypeVar("T")
 Callback = TypeVar("Callback", bound=Callable[..., Any])
-_KEEP_THE_STATE = {"add_to_fingerprint", "every", "merge", "order", "repeat", "repeat_while", "swap_ghosts", "update",
-                   "when"}
+_KEEP_THE_STATE = {"add_to_fingerprint", "carry", "every", "merge", "order", "repeat", "repeat_while",
+                   "swap_ghosts", "update", "when"}
 
 
 @describes_its_steps
@@ -322,17 +322,24 @@ class Job(StatisticsSteps, OutputSteps, AlgorithmSteps, SlidingSteps):
         valuer = _merging.tagging(self._callback(value_of, 1))
         return Merged(self.grid, self._plan.merge(valuer, self._combiner(combine), _merging.hints(schedule)))
 
-    def update(self, carried: Merged[T], value: Merged[T]) -> None:
+    def carry(self, value: Merged[T]) -> Carried[T]:
+        """A variable of the plan, which begins with the value that `value` has here. See `update`."""
+        _carrying.check_value(self.grid, value)
+        self._variables.check(value)  # This step reads it, as a callback would.
+        carried = Carried(value, self._plan.new_value())
+        self._plan.update(carried._index, value._index)
+        return carried
+
+    def update(self, carried: Carried[T], value: Merged[T]) -> None:
         """From here on, `carried` has the value that `value` has here, as after an assignment in a serial program.
 
-        So a loop can carry a value from one iteration to the next. It takes no round. Every other name of that merge,
-        as after `old = carried`, gets the new value too.
+        So a loop can carry a value from one iteration to the next. It takes no round.
 
         Example:
             >>> import blockwork as bw, operator
             >>> job = bw.Job(blocks=4)
             >>> _ = job.load(lambda block: 1)
-            >>> total = job.merge(lambda x: x, operator.add)
+            >>> total = job.carry(job.merge(lambda x: x, operator.add))
             >>> with job.repeat(2):
             ...     _ = job.each(lambda x, block: block.get(total))
             ...     job.update(total, job.merge(lambda x: x, operator.add))

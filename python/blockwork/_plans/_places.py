@@ -47,7 +47,8 @@ def _members(value: Any) -> Iterator[tuple[str, Any, Any]]:
     kind: Any
     for kind in list, tuple, collections.deque:
         if issubclass(type(value), kind) and any(map(gc.is_tracked, kind.__iter__(value))):
-            items = enumerate(list(kind.__iter__(value)))
+            members = list(kind.__iter__(value))
+            items = [*enumerate(members), (-1, members[-1])]  # A loop may carry a merge by appending it.
     yield from (("[{!r}]", key, one) for key, one in items if gc.is_tracked(one))
     yield from ((".{}", name, one) for name, one in _attributes(value) if gc.is_tracked(one))
 

@@ -130,9 +130,9 @@ def _picks(layer: Any) -> bool:
         for function, args, _ in map(call_in, layer.values()))
 
 
-def has_permutation(graph: Any, without: Iterable[Any] = (), counts_rolls: bool = False) -> bool:
+def has_permutation(graph: Any, without: Iterable[Any] = ()) -> bool:
     """Whether a layer takes all the cells beneath it in another order: by a list of positions, as `sortby` does,
-    or backwards. With `counts_rolls`, so does one that joins slices, as `roll` does.
+    backwards, or by joining slices, as `roll` does. A graph does not show whether the labels have moved too.
 
     The layers of the graphs in `without` do not count.
     """
@@ -142,7 +142,7 @@ def has_permutation(graph: Any, without: Iterable[Any] = (), counts_rolls: bool 
     def joins_slices(name: Any) -> bool:
         parts = graph.dependencies[name]
         wholes = {whole for part in parts for whole in graph.dependencies[part]}
-        return counts_rolls and len(parts) > 1 and list(map(shape_of, wholes)) == [shape_of(name)]
+        return len(parts) > 1 and list(map(shape_of, wholes)) == [shape_of(name)]
 
     return any(kind_of(graph, name) in (Kind.SLICING, Kind.REARRANGING) and (joins_slices(name) or (
         shape_of(name) in map(shape_of, graph.dependencies[name]) and _picks(graph.layers[name])))

@@ -77,18 +77,12 @@ def _has_encoding(coordinate: Any) -> bool:
     return bool(coordinate.encoding.keys() & {"dtype", "preferred_chunks"})
 
 
-def _may_be_rolled(ours: Any) -> bool:
-    """A graph does not show whether `roll` has moved the labels too. But then an axis has lost its order."""
-    index = ours.indexes.get(ours.name)
-    return index is not None and not (index.is_monotonic_increasing or index.is_monotonic_decreasing)
-
-
-def _is_permuted(lazy: Any, ours: Any) -> bool:
+def _is_permuted(lazy: Any) -> bool:
     """Labels that the script has sorted look just like those of a store that has been written again in that order."""
     keys = (key for stack in stacks_under(lazy) for one in stack
             for key in getattr(getattr(one, "key", ()), "tuple", ()))
     return any(isinstance(key, np.ndarray) and (np.diff(key.ravel()) < 0).any() for key in keys) or (
-        hasattr(lazy, "dask") and has_permutation(lazy.dask, counts_rolls=_may_be_rolled(ours)))
+        hasattr(lazy, "dask") and has_permutation(lazy.dask))
 
 
 class _Comparison:
@@ -187,7 +181,7 @@ class _Comparison:
 
     def _differing(self, array: Any, ours: Any, in_doubt: list[Labels], others: list[Labels]) -> list[Labels]:
         """Those for which our coordinate is neither all of the labels, nor those of the cells that the array takes."""
-        remembered, is_permuted = all_remembered(ours), _is_permuted(array.variable._data, ours)
+        remembered, is_permuted = all_remembered(ours), _is_permuted(array.variable._data)
         for theirs in decodings(ours, files := [*in_doubt, *others]):
             whole = set() if is_permuted else {
                 one for one, values in theirs.items() if is_equal(remembered, values, holds_dates(ours))}
@@ -222,8 +216,7 @@ class _Comparison:
                 if not only_whole or (view.shape == array.shape and _paths_in(view) >= by_path.keys()):
                     at_odds.update(paths_at_odds(view, ours, by_path))
         is_known = bool(whole) or not hasattr(array.variable._data, "dask") or not has_permutation(
-            array.variable._data.dask, without=[one.dask for _, one in self._files.selections_in(array)[1]],
-            counts_rolls=_may_be_rolled(ours))
+            array.variable._data.dask, without=[one.dask for _, one in self._files.selections_in(array)[1]])
         return ({one for one in theirs if is_known and id(one.leaf) in covered
                  and one.name in self._files.dims_of(one.leaf)}, {one for one in theirs if one.path in at_odds})
 
