@@ -361,7 +361,8 @@ class Allocation {
                                      bw::Readers::as_directory);
       bw::checked(dup2(printed.get(), STDOUT_FILENO), "write a log");
       bw::checked(dup2(errors.fd(), STDERR_FILENO), "write a log");
-      become("srun", command_for(step));
+      const Words command = command_for(step);
+      become(command.front(), command);
     });
   }
 

@@ -2,6 +2,7 @@
 
 // What Slurm says about the allocation in which this process runs.
 
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -11,6 +12,7 @@ struct SlurmNode {
   std::string name;
   std::string address;
   int cores = 1;
+  std::optional<int> component{};  // of a heterogeneous job
 };
 
 // Both throw bw::BadInput outside an allocation.

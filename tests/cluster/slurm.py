@@ -29,7 +29,7 @@ TaskPlugin=task/none
 MpiDefault=none
 MailProg=/bin/true
 SelectType=select/linear
-SchedulerParameters=batch_sched_delay=0,sched_interval=1
+SchedulerParameters=batch_sched_delay=0,sched_interval=1{scheduling}
 ReturnToService=2
 PartitionName=all Nodes=ALL Default=YES State=UP
 PreemptType=preempt/partition_prio
@@ -55,15 +55,15 @@ def why_unavailable():
 class Slurm:
     """It lives in a network namespace with only a loopback device, so its ports are its own."""
 
-    def __init__(self, dir, nodes):
-        self.dir = Path(dir)
+    def __init__(self, dir, nodes, scheduling=""):
+        self.dir, self._scheduling = Path(dir), scheduling
         self._env = os.environ | {"SLURM_CONF": str(self.dir / "slurm.conf"),
                                   "PATH": f"{BLOCKWORK.parent}:{os.environ['PATH']}"}
         self._nodes = [f"n{i}" for i in range(nodes)]
         self._daemons = {}
 
     def start(self):
-        config = CONFIG.format(host="localhost", port=6817, dir=self.dir)
+        config = CONFIG.format(host="localhost", port=6817, dir=self.dir, scheduling=self._scheduling)
         for i, node in enumerate(self._nodes):
             config += f"NodeName={node} NodeHostname=localhost NodeAddr=127.0.0.1 Port={7000 + i} CPUs=2\n"
         (self.dir / "slurm.conf").write_text(config)
