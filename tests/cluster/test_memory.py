@@ -185,3 +185,10 @@ def test_the_census_of_a_file_stays_within_the_least_that_it_asks_for(jobs, chun
     peak = Footprint(job.process).peak_mb()
     assert job.outcome()["eddies"] > 0 and peak <= int(needed)
     assert ("keeps inflated chunks on the local disk" in job.stderr) == (chunks is not None and chunks[0] > 1)
+
+
+def test_with_ample_memory_nothing_is_said_of_it_although_windows_end_inside_chunks(jobs):
+    file = jobs.folder / "ocean.nc"
+    assert blockwork("synth 91,1,128,344 -o", file).returncode == 0
+    done = blockwork("census", deflated(file, (20, 1, 64, 344)), "--memory 8G --processes 4 -o", jobs.folder / "out.csv")
+    assert done.returncode == 0 and "to fit in memory" not in done.stderr

@@ -255,6 +255,8 @@ std::string MemoryModel::describe_spilling(const Portion& portion, const Portion
   const bool stays = cache_bytes(portion) >= needs_of(portion).batch_input;
   if (stays && overreach(portion, chunk_) <= overreach(unsplit, chunk_)) return "";
   const MemoryNeeds once = needs_of(unsplit);
+  // With room for whole chunks, a window ends inside one for another reason than memory.
+  if (once.within(once.batch_input) <= usable_bytes_) return "";
   return fmt::format(
       "to fit in memory, the census keeps inflated chunks on the local disk; --memory {} would "
       "avoid that",
