@@ -35,11 +35,6 @@ std::string aws_variables() {
   return all;
 }
 
-std::string first_of(std::initializer_list<std::string> choices) {
-  const auto* const found = std::ranges::find_if_not(choices, &std::string::empty);
-  return found == choices.end() ? "" : *found;
-}
-
 using Settings = std::map<std::string, std::string>;
 
 Settings settings_of(const std::string& bucket) {
@@ -54,9 +49,15 @@ Settings settings_of(const std::string& bucket) {
 }
 
 std::string endpoint_of(const Profile& profile, const std::string& chosen) {
+  const bool ignores = is_yes(first_of({variable("AWS_IGNORE_CONFIGURED_ENDPOINT_URLS"),
+                                        profile["ignore_configured_endpoint_urls"]}));
+  // The last place is that of a plugin of the aws command, which some providers still prescribe.
   std::string endpoint =
-      first_of({chosen, variable("AWS_ENDPOINT_URL_S3"), variable("AWS_ENDPOINT_URL"),
-                profile["s3.endpoint_url"], profile["endpoint_url"]});
+      ignores
+          ? chosen
+          : first_of({chosen, variable("AWS_ENDPOINT_URL_S3"), variable("AWS_ENDPOINT_URL"),
+                      nested_value(profile.services, "s3", "endpoint_url"), profile["endpoint_url"],
+                      nested_value(profile.values, "s3", "endpoint_url")});
   if (endpoint.ends_with('/')) endpoint.pop_back();
   return endpoint;
 }
@@ -83,10 +84,14 @@ Access find_access(const std::string& bucket) {
   access.ca_bundle =
       first_of({settings["ca_bundle"], variable("AWS_CA_BUNDLE"), profile["ca_bundle"]});
   // AWS's certificates do not cover a host with further dots in it.
-  const std::string style = profile["s3.addressing_style"];
+  const std::string style = nested_value(profile.values, "s3", "addressing_style");
   access.has_bucket_in_host = style == "virtual" || (style != "path" && access.endpoint.empty() &&
                                                      bucket.find('.') == std::string::npos);
   if (settings.contains("anonymous")) return access;
+  // This is off because it lets the bucket's owner charge the user's account for every request and
+  // byte. Set it for a bucket whose requester pays. See journal/stores-as-they-are.md.
+  const std::string payer = first_of({settings["pays"], variable("AWS_REQUEST_PAYER")});
+  access.pays = payer == "requester" || is_yes(payer);
   access.keys = settings.contains("id")
                     ? Keys{settings["id"], settings["secret"], settings["token"], "the script"}
                     : find_keys(profile, access.region);

@@ -23,6 +23,7 @@ struct Access {
   std::string region;
   std::string ca_bundle;
   bool has_bucket_in_host = false;
+  bool pays = false;  // for its requests, if the bucket's owner does not
   Keys keys;
   std::int64_t clock_offset_s = 0;  // by which the store is ahead of this machine
 };

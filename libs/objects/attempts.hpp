@@ -30,6 +30,8 @@ class Attempts {
   void begin(Transfers& transfers, Time now);
   bool take_body(std::string_view bytes);
   bool is_right_range() const;
+  std::string version_of_range() const;
+  bool has_found_version(Time now);
   void watch(Transfers& transfers, Time now);
   bool may_repeat(Time now);
   bool has_last_reply(Time now);
@@ -69,6 +71,7 @@ class Attempts {
   int straggles_ = 0;
   int lessons_ = 0;
   int redirects_ = 0;
+  int waits_for_age_ = 0;
 };
 
 }  // namespace bw::objects

@@ -8,6 +8,7 @@
 #include <utility>
 
 #include "objects/text.hpp"
+#include "objects/versions.hpp"
 
 namespace bw::objects {
 namespace {
@@ -41,15 +42,8 @@ void add_page(Listing& listing, const std::string& xml, const S3Name& prefix) {
 }  // namespace
 
 Object object_in(const Reply& reply, const std::string& url) {
-  Object object{url, parse_integer(reply.header("content-length")), reply.header("etag"),
-                parse_time(reply.header("last-modified"))};
-  if (reply.status == 206) {
-    const std::string range = reply.header("content-range");
-    object.bytes = parse_integer(range.substr(range.find('/') + 1));
-  } else if (object.bytes < 0) {
-    object.bytes = std::ssize(reply.body);
-  }
-  if (object.etag.starts_with("W/")) object.etag.clear();
+  Object object{url, stated_bytes(reply), reply.version, parse_time(reply.header("last-modified"))};
+  if (reply.status != 206 && object.bytes < 0) object.bytes = std::ssize(reply.body);
   return object;
 }
 
@@ -73,7 +67,7 @@ std::optional<Contents> Client::fetch(const Request& request) const {
 // care over it than over a GET.
 std::optional<Object> Client::head(const std::string& url) const {
   const Reply reply = send_one({"HEAD", url}, patience_);
-  if (reply.is_ok() && !reply.header("etag").empty()) return object_in(reply, url);
+  if (!reply.version.empty()) return object_in(reply, url);
   const std::optional<Contents> start = get_start(url, 1);
   return start ? std::optional(start->object) : std::nullopt;
 }
@@ -94,7 +88,7 @@ std::vector<Object> Client::head_all(std::span<const std::string> urls) const {
              [&](std::size_t request, const Reply& reply, const std::exception_ptr& error) {
                if (error) std::rethrow_exception(error);
                const std::size_t i = asked[request];
-               if (reply.is_ok() && !reply.header("etag").empty()) {
+               if (!reply.version.empty()) {
                  found[i] = object_in(reply, urls[i]);
                } else if (is_head || !is_absent(urls[i], reply)) {
                  unknown.push_back(i);

@@ -24,7 +24,7 @@ namespace bw::objects {
 struct Object {
   std::string url;
   std::int64_t bytes = 0;
-  std::string etag;             // with its quotes; empty if a web server gives no strong one
+  std::string etag;  // with its quotes, or what stands for it (versions.hpp); empty if nothing does
   std::int64_t modified_s = 0;  // since 1970, by the store's clock; 0 if it does not say
 };
 
@@ -60,6 +60,7 @@ struct Listing {
 struct Upload {
   std::string url;
   std::string id;
+  std::string mark{};  // in the metadata of the object that it makes; unknown if it was listed
 };
 
 struct Part {
@@ -122,8 +123,8 @@ class Client {
   Part copy_part(const Upload& upload, int number, const Object& source, std::int64_t offset,
                  std::int64_t bytes) const;
   // Makes the object from these parts, in rising order, and returns its ETag. It also succeeds if
-  // the object already consists of them, so it may be repeated. With `if_absent`, it gives nothing
-  // if another object is there. With `if_etag`, it throws Refused unless that object is.
+  // this upload has already made the object, so it may be repeated. With `if_absent`, it gives
+  // nothing if another object is there. With `if_etag`, it throws Refused unless that object is.
   std::optional<std::string> complete_upload(const Upload& upload, std::span<const Part> parts,
                                              bool if_absent = false,
                                              const std::string& if_etag = "") const;

@@ -118,7 +118,9 @@ std::optional<Keys> keys_of_profile(const Profile& profile, const std::string& r
     return keys_of_web_identity(profile["role_arn"], profile["web_identity_token_file"], region);
   }
   // Chains of roles and single sign-on are left to the program that set them up.
-  if (!(profile["role_arn"] + profile["sso_session"] + profile["sso_start_url"]).empty()) {
+  if (!(profile["role_arn"] + profile["sso_session"] + profile["sso_start_url"] +
+        profile["login_session"])
+           .empty()) {
     std::string name = profile.name;
     std::erase(name, '\'');
     return keys_from_command(
@@ -126,13 +128,14 @@ std::optional<Keys> keys_of_profile(const Profile& profile, const std::string& r
                     name),
         "`aws configure export-credentials` for " + source);
   }
-  if (!profile["aws_access_key_id"].empty()) {
-    return checked({profile["aws_access_key_id"], profile["aws_secret_access_key"],
-                    profile["aws_session_token"], source},
-                   "");
-  }
-  if (profile["credential_process"].empty()) return std::nullopt;
-  return keys_from_command(profile["credential_process"], "the credential_process of " + source);
+  // The process comes after the keys in ~/.aws/credentials, but before those in ~/.aws/config.
+  const std::string id = profile["aws_access_key_id"];
+  if (!profile["credential_process"].empty() && (id.empty() || !profile.has_keys_in_credentials))
+    return keys_from_command(profile["credential_process"], "the credential_process of " + source);
+  if (id.empty()) return std::nullopt;
+  return checked({id, profile["aws_secret_access_key"],
+                  first_of({profile["aws_security_token"], profile["aws_session_token"]}), source},
+                 "");
 }
 
 Reply ask_locally(std::string method, std::string url, Headers headers) {
@@ -187,11 +190,11 @@ Keys find_keys(const Profile& profile, const std::string& region) {
   // AWS's own switch, which reads a public bucket whatever keys are configured. It is off because a
   // private bucket refuses such requests. Set it if a public one rejects your keys. It has no gain
   // to measure (journal/object-client.md is on finding keys).
-  const std::string unsigned_requests = variable("AWS_NO_SIGN_REQUEST");
-  if (unsigned_requests.find_first_of("1YyTt") == 0) return {};
+  if (is_yes(variable("AWS_NO_SIGN_REQUEST"))) return {};
   if (!profile.is_chosen && !variable("AWS_ACCESS_KEY_ID").empty()) {
     return checked({variable("AWS_ACCESS_KEY_ID"), variable("AWS_SECRET_ACCESS_KEY"),
-                    variable("AWS_SESSION_TOKEN"), "AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY"},
+                    first_of({variable("AWS_SESSION_TOKEN"), variable("AWS_SECURITY_TOKEN")}),
+                    "AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY"},
                    "");
   }
   if (const std::string file = variable("AWS_WEB_IDENTITY_TOKEN_FILE");

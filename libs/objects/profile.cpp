@@ -2,18 +2,12 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <blockwork/errors.hpp>
 #include <fstream>
 
 namespace bw::objects {
 namespace {
-
-std::string trimmed(const std::string& text) {
-  const std::size_t begin = text.find_first_not_of(" \t\r");
-  return begin == std::string::npos
-             ? ""
-             : text.substr(begin, text.find_last_not_of(" \t\r") - begin + 1);
-}
 
 std::string path_of(const char* name, const char* usual) {
   const std::string named = variable(name);
@@ -21,31 +15,27 @@ std::string path_of(const char* name, const char* usual) {
   return named.empty() ? variable("HOME") + usual : named;
 }
 
-using Values = std::map<std::string, std::string>;
-
-// Adds a section's values, and returns whether the file has it.
-bool read_section(const std::string& path, const std::string& section, Values& values) {
-  std::ifstream file(path);
-  bool is_within = false;
-  bool has_section = false;
-  std::string parent;  // a key without a value, under which indented ones follow
-  for (std::string raw; std::getline(file, raw);) {
-    const std::string line = trimmed(raw);
-    if (line.empty() || line[0] == '#' || line[0] == ';') continue;
-    if (line[0] == '[') {
-      is_within = trimmed(line.substr(1, line.find(']') - 1)) == section;
-      has_section = has_section || is_within;
-      parent.clear();
-    } else if (const std::size_t equals = line.find('=');
-               is_within && equals != std::string::npos) {
-      const std::string key = trimmed(line.substr(0, equals));
-      const std::string value = trimmed(line.substr(equals + 1));
-      if (raw[0] != ' ' && raw[0] != '\t') parent.clear();
-      if (value.empty() && parent.empty()) parent = key + ".";
-      if (!value.empty()) values[parent + key] = value;
-    }
+// One that cannot be read counts as empty.
+ConfigFile config_at(const std::string& path) {
+  constexpr std::size_t max_bytes = 16 << 20;
+  constexpr std::size_t step = 16 << 10;
+  std::string text;
+  for (std::ifstream file(path); file;) {
+    const std::size_t size = text.size();
+    if (size > max_bytes) throw BadInput(path + " is too large to hold AWS's profiles; check it");
+    text.resize(size + step);
+    text.resize(size + file.read(text.data() + size, step).gcount());
   }
-  return has_section;
+  return ConfigFile(text);
+}
+
+// A key must not be joined with the secret or the token of another file.
+void add_credentials(Profile& profile, const ConfigValues& credentials) {
+  profile.has_keys_in_credentials = credentials.contains("aws_access_key_id");
+  for (const char* name : {"aws_secret_access_key", "aws_session_token", "aws_security_token"}) {
+    if (profile.has_keys_in_credentials) profile.values.erase(name);
+  }
+  for (const auto& [name, value] : credentials) profile.values[name] = value;
 }
 
 }  // namespace
@@ -61,23 +51,32 @@ Profile Profile::read(const std::string& name) {
        {variable("AWS_PROFILE"), variable("AWS_DEFAULT_PROFILE"), std::string("default")}) {
     if (profile.name.empty()) profile.name = other;
   }
-  const std::string config = path_of("AWS_CONFIG_FILE", "/.aws/config");
-  const std::string credentials = path_of("AWS_SHARED_CREDENTIALS_FILE", "/.aws/credentials");
-  const bool is_default = profile.name == "default";
-  if (is_default) read_section(config, "default", profile.values);
-  const bool is_configured = read_section(config, "profile " + profile.name, profile.values);
-  if (!read_section(credentials, profile.name, profile.values) && !is_configured && !is_default) {
+  const std::string config_path = path_of("AWS_CONFIG_FILE", "/.aws/config");
+  const std::string credentials_path = path_of("AWS_SHARED_CREDENTIALS_FILE", "/.aws/credentials");
+  const ConfigFile config = config_at(config_path);
+  const std::optional<ConfigValues> configured = config.section("profile", profile.name);
+  const std::optional<ConfigValues> credentials = config_at(credentials_path).section(profile.name);
+  if (!configured && !credentials && profile.name != "default") {
     throw BadInput(fmt::format("neither {} nor {} has the profile '{}'; correct AWS_PROFILE",
-                               config, credentials, profile.name));
+                               config_path, credentials_path, profile.name));
   }
+  if (configured) profile.values = *configured;
+  if (credentials) add_credentials(profile, *credentials);
   if (!profile["services"].empty())
-    read_section(config, "services " + profile["services"], profile.values);
+    profile.services = config.section("services", profile["services"]).value_or(ConfigValues());
   return profile;
 }
 
+// What follows in the value may be a secret, so it must not reach a header or a message.
 std::string Profile::operator[](const std::string& key) const {
   const auto found = values.find(key);
-  return found == values.end() ? "" : found->second;
+  std::string value = found == values.end() ? "" : found->second;
+  if (key == "credential_process") std::ranges::replace(value, '\n', ' ');
+  if (value.find('\n') == std::string::npos) return value;
+  throw BadInput(fmt::format(
+      "in the profile '{}', the line after {} is indented further, and so counts as part of its "
+      "value; indent them alike",
+      name, key));
 }
 
 }  // namespace bw::objects

@@ -1,9 +1,7 @@
 #pragma once
 
-#include <map>
-#include <optional>
-
 #include "objects/access.hpp"
+#include "objects/config_file.hpp"
 
 namespace bw::objects {
 
@@ -13,10 +11,13 @@ std::string variable(const char* name);  // empty if it is not set
 struct Profile {
   std::string name;
   bool is_chosen = false;  // by the program, and so preferred to keys in the environment
-  std::map<std::string, std::string> values;  // A nested one is named like "s3.addressing_style".
+  bool has_keys_in_credentials = false;
+  ConfigValues values{};
+  ConfigValues services{};  // of the section that it names
 
   // Without a name, that in AWS_PROFILE or else the default. Throws BadInput for an unknown one.
   static Profile read(const std::string& name);
+  // Throws BadInput for a value of several lines.
   std::string operator[](const std::string& key) const;
 };
 

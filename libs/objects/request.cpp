@@ -57,7 +57,11 @@ std::string remedy_for(const std::string& url, int status, const std::string& co
                      : code == "AccessDenied"
                          ? "are not allowed to do this; check the bucket's policy"
                          : "are not accepted; check them and the endpoint";
-  return fmt::format("the keys from {} {}", access->keys.source, what);
+  const bool may_have_to_pay = code == "AccessDenied" && !access->pays;
+  return fmt::format("the keys from {} {}{}", access->keys.source, what,
+                     may_have_to_pay ? ", or if its requester pays, agree to that with "
+                                       "AWS_REQUEST_PAYER=requester"
+                                     : "");
 }
 
 }  // namespace

@@ -50,7 +50,7 @@ struct Request {
   // repeat asks only for those that are still missing.
   std::span<const std::span<std::byte>> outs{};
   std::int64_t offset = 0;
-  std::string etag{};
+  std::string etag{};  // or another version; see versions.hpp
 
   bool is_slow = false;      // The store copies or joins objects before it replies.
   bool is_for_keys = false;  // It goes to a service on this machine, and never through a proxy.

@@ -130,7 +130,11 @@ void address_and_sign(Transfer& transfer, const std::map<std::string, std::strin
 
   const bool is_googles_condition =
       host.ends_with("storage.googleapis.com") && transfer.headers.erase("if-none-match") > 0;
-  if (is_googles_condition) transfer.headers.emplace("x-goog-if-generation-match", "0");
+  if (is_googles_condition) {
+    transfer.headers.emplace("x-goog-if-generation-match", "0");
+  } else if (access.pays && !access.keys.id.empty()) {
+    transfer.headers.emplace("x-amz-request-payer", "requester");
+  }
   if (!access.keys.id.empty())
     sign(transfer, path, encoded, access, is_googles_condition ? google : amazon);
 }

@@ -60,6 +60,13 @@ std::string xml_escape(std::string_view text) {
   return escaped;
 }
 
+std::string first_of(std::initializer_list<std::string> choices) {
+  for (const std::string& choice : choices) {
+    if (!choice.empty()) return choice;
+  }
+  return "";
+}
+
 std::int64_t parse_time(const std::string& text) {
   std::tm parts{};
   for (const char* format : {"%Y-%m-%dT%H:%M:%S", "%Y-%m-%d %H:%M:%S"}) {

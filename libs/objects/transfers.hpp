@@ -15,6 +15,7 @@ struct Reply {
   int status = 0;
   Headers headers;
   std::string body;
+  std::string version;  // of the object, if this is a request's last reply; see versions.hpp
 
   bool is_ok() const { return status >= 200 && status < 300; }
   std::string header(const std::string& name) const {

@@ -2,12 +2,21 @@
 
 #include <fmt/format.h>
 
+#include <random>
+
 #include "objects/client.hpp"
-#include "objects/signing.hpp"
 #include "objects/text.hpp"
 
 namespace bw::objects {
 namespace {
+
+// Servers make ETags in many ways, so an object says itself which upload has made it.
+constexpr const char* mark_header = "x-amz-meta-blockwork-upload";
+
+std::string new_mark() {
+  std::random_device random;
+  return fmt::format("{:08x}{:08x}{:08x}{:08x}", random(), random(), random(), random());
+}
 
 Request request_for_part(const Upload& upload, int number) {
   return {"PUT", upload.url, {{"partNumber", std::to_string(number)}, {"uploadId", upload.id}}};
@@ -27,19 +36,6 @@ std::string send_copy(Request request, const std::string& from, const std::strin
   return xml_text(reply.body, "ETag");
 }
 
-// S3 derives the ETag of an object from those of its parts.
-std::string etag_of(std::span<const Part> parts) {
-  std::string digests;
-  for (const Part& part : parts) {
-    std::string digits = part.etag;
-    std::erase(digits, '"');
-    for (std::size_t i = 0; i < digits.size(); i += 2) {
-      digests += static_cast<char>(parse_integer(digits.substr(i, 2), 16));
-    }
-  }
-  return fmt::format("\"{}-{}\"", md5_in_hex(digests), parts.size());
-}
-
 }  // namespace
 
 std::string Client::copy(const std::string& from, const std::string& to,
@@ -55,7 +51,9 @@ std::string Client::copy_over(const std::string& from, const std::string& to,
 }
 
 Upload Client::begin_upload(const std::string& url, const Headers& of_the_object) const {
-  return {url, xml_text(send({"POST", url, {{"uploads", ""}}, of_the_object}).body, "UploadId")};
+  Request request{"POST", url, {{"uploads", ""}}, of_the_object};
+  const std::string mark = request.headers[mark_header] = new_mark();
+  return {url, xml_text(send(request).body, "UploadId"), mark};
 }
 
 Part Client::put_part(const Upload& upload, int number, std::string_view bytes) const {
@@ -100,11 +98,12 @@ std::optional<std::string> Client::complete_upload(const Upload& upload,
   if (!if_etag.empty()) request.headers.emplace("if-match", if_etag);
   const Reply reply = send_one(request, patience_);
   if (reply.is_ok()) return xml_text(reply.body, "ETag");
-  if (reply.status == 404 || reply.status == 412) {  // An earlier try may have succeeded.
-    const std::optional<Object> there = head(upload.url);
-    if (there && there->etag == etag_of(parts)) return there->etag;
-    if (there && if_absent) return std::nullopt;
-  }
+  // An earlier try may have succeeded, and servers differ in how they refuse the next.
+  const Reply there = send_one({"HEAD", upload.url}, patience_);
+  if (there.is_ok() && !upload.mark.empty() && there.header(mark_header) == upload.mark)
+    return there.header("etag");
+  if (there.is_ok() && if_absent && (reply.status == 404 || reply.status == 412))
+    return std::nullopt;
   refuse(upload.url, reply);
 }
 

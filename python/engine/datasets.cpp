@@ -18,6 +18,7 @@
 #include "io/file_index.hpp"
 #include "io/formats/chunk_listing.hpp"
 #include "io/variable_layout.hpp"
+#include "objects/versions.hpp"
 
 namespace engine {
 namespace {
@@ -126,7 +127,8 @@ void bind_dataset(nb::module_& module) {
   module.def("set_bucket_alias", &bw::set_bucket_alias);
   nb::class_<bw::DataFile>(module, "DataFile")
       .def("attributes", [](const bw::DataFile& self) { return to_python(self.attributes()); })
-      .def("etag", &bw::DataFile::etag)
+      .def("etag",
+           [](const bw::DataFile& self) { return bw::objects::etag_in_version(self.etag()); })
       .def("first_name", [](const bw::DataFile& self) { return self.variables().at(0).name; })
       .def("path", &bw::DataFile::path)
       .def("is_time", &bw::DataFile::is_time)
@@ -243,7 +245,7 @@ void bind_datasets(nb::module_& module) {
   module.def("listed_etag", [](const std::string& directory, const std::string& key) -> nb::object {
     const auto latest = bw::io::ChunkListing::of(directory, 0);
     if (latest == nullptr || !latest->has(key)) return nb::none();
-    return nb::cast(latest->etag_of(key));
+    return nb::cast(bw::objects::etag_in_version(latest->etag_of(key)));
   });
   module.def("wait_for_input", [](nb::handle wait_seconds) {
     return bw::wait_for_input([&](std::chrono::duration<double> time) {

@@ -44,7 +44,8 @@ std::int64_t bytes_in(InputFile::Buffers buffers) {
 FileVersion version_of(const objects::Object& object) {
   if (object.etag.empty() || object.bytes < 0) {
     refuse(object.url,
-           "its server gives no strong ETag, so a change would go unnoticed; download it");
+           "its server gives no strong ETag, nor ranges and a Last-Modified in the past, so a "
+           "change would go unnoticed; download it");
   }
   return {FileStamp::of_object(object.bytes, object.etag), object.etag};
 }

@@ -5,8 +5,8 @@
 
 namespace bw::io {
 
-// One version of an object in a store or on a web server. Every request names its ETag, so a read
-// gives bytes of that version or throws. See journal/reading-objects.md.
+// One version of an object in a store or on a web server. Every reply must show that version, so a
+// read gives bytes of that version or throws. See journal/reading-objects.md.
 class RemoteFile final : public InputFile {
  public:
   // It fetches the first page too, which is all of a small object.
@@ -49,7 +49,7 @@ class RemoteFile final : public InputFile {
   std::uint64_t id() const;
 };
 
-// Throws BadInput if it has no strong ETag.
+// Throws BadInput if its server gives nothing to know its version by.
 FileVersion version_of(const objects::Object& object);
 
 }  // namespace bw::io

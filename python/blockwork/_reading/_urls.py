@@ -26,7 +26,8 @@ _SETTINGS = {
     "endpoint": ("endpoint", "endpoint_url"), "region": ("region", "region_name"), "profile": ("profile",),
     "id": ("key", "access_key_id", "aws_access_key_id"), "ca_bundle": ("verify",),
     "secret": ("secret", "secret_access_key", "aws_secret_access_key"),
-    "token": ("token", "session_token", "aws_session_token"), "anonymous": ("anon", "skip_signature")}
+    "token": ("token", "session_token", "aws_session_token"), "anonymous": ("anon", "skip_signature"),
+    "pays": ("requester_pays", "request_payer")}
 _SETTING_OF_OPTION = {option: setting for setting, options in _SETTINGS.items() for option in options}
 
 _aliases: dict[str, dict[str, str]] = {}
