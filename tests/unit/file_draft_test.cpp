@@ -7,6 +7,7 @@
 
 #include "io/output/bucket_draft.hpp"
 #include "io/output/bucket_parts.hpp"
+#include "io/output/parquet/inner_seal.hpp"
 #include "io/output/range_cutter.hpp"
 #include "object_store_rig.hpp"
 
@@ -34,9 +35,13 @@ class FileInBucket : public testing::TestWithParam<bool> {
                                  ++errands_;
                                  return run_errand_for_part(*destination_, errand);
                                }});
-    destination_->area().begin_attempt("attempt-1");
+    begin("attempt-1", max_parts);
+  }
+
+  void begin(const std::string& attempt, std::int64_t max_parts) {
+    destination_->area().begin_attempt(attempt);
     const std::string area = beside(*destination_, destination_->name_of_area()) + "/";
-    draft_ = make_file_draft(*destination_, area, area + "attempt-1/", max_parts);
+    draft_ = make_file_draft(*destination_, area, area + attempt + "/", max_parts);
   }
 
   objects::Contents publish() {
@@ -46,12 +51,12 @@ class FileInBucket : public testing::TestWithParam<bool> {
     return found;
   }
 
-  objects::Contents publish_with_footer(const Bytes& rows) {
+  objects::Contents publish_with_footer(const Bytes& rows, std::string_view ending = footer) {
     destination_->area().store(std::array{StagingArea::File{"pieces-0/0", rows}});
     draft_->expect_footer();
     RangeCutter cutter(*destination_, *draft_);
     cutter.append({{}, "pieces-0/0", 0, rows.size(), md5_of(rows)});
-    draft_->put_footer(cutter.take_rest(), Bytes::copy_of(footer));
+    draft_->put_footer(cutter.take_rest(), Bytes::copy_of(ending));
     return publish();
   }
 
@@ -89,6 +94,40 @@ TEST_P(FileInBucket, ThePartsOfParquetGrow) {
   EXPECT_TRUE(found.bytes.starts_with(rows.text()) && found.bytes.ends_with(footer));
   EXPECT_THAT(found.object.etag, testing::HasSubstr("-6"));
   EXPECT_EQ(errands_, GetParam() ? 5 : 0);
+}
+
+TEST_P(FileInBucket, ALongFooterIsCutIntoPartsLikeTheOthers) {
+  store_.faults("equal_parts=1");
+  open("out.parquet", max_upload_parts);
+  const Bytes rows = noise(2 * Draft::range_bytes - 1000);
+  const std::string long_footer =
+      std::string(noise(Draft::range_bytes).text()) + std::string("\0\0\x80\0PAR1", 8);
+  const objects::Contents found = publish_with_footer(rows, long_footer);
+  EXPECT_TRUE(found.bytes.starts_with(rows.text()) && found.bytes.ends_with(long_footer));
+  EXPECT_THAT(found.object.etag, testing::HasSubstr("-3"));
+  EXPECT_TRUE(parquet::etag_confirms_inner_seal(*destination_, found.object));
+
+  // An earlier release sent it as one part. An append can still have the store copy its rows.
+  store_.faults("equal_parts=0");
+  const objects::Upload upload = client_.begin_upload(found.object.url);
+  const std::string_view bytes = found.bytes;
+  client_.complete_upload(
+      upload, std::array{client_.put_part(upload, 1, bytes.substr(0, Draft::range_bytes)),
+                         client_.put_part(upload, 2, bytes.substr(Draft::range_bytes))});
+  EXPECT_TRUE(parquet::etag_confirms_inner_seal(*destination_, client_.head(upload.url).value()));
+}
+
+TEST_P(FileInBucket, IfTheStoreRefusesPartsThatGrowTheNextWriterSendsEqualOnes) {
+  store_.faults("equal_parts=1");
+  open("out.parquet", /*max_parts=*/7);
+  const Bytes rows = noise(7 * Draft::range_bytes);
+  EXPECT_THAT([&] { publish_with_footer(rows); },
+              testing::ThrowsMessage<std::runtime_error>(testing::HasSubstr("parts of one size")));
+  draft_.reset();
+  begin("attempt-2", /*max_parts=*/7);
+  const objects::Contents found = publish_with_footer(rows);
+  EXPECT_TRUE(found.bytes.starts_with(rows.text()) && found.bytes.ends_with(footer));
+  EXPECT_THAT(found.object.etag, testing::HasSubstr("-4"));
 }
 
 INSTANTIATE_TEST_SUITE_P(, FileInBucket, testing::Bool());

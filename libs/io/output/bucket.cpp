@@ -11,8 +11,8 @@ void send(const std::vector<objects::Request>& requests) {
     try {
       if (error) std::rethrow_exception(error);
       // A server may also not know the condition of a delete, and then the object stays.
-      const bool is_spared =
-          !requests[i].headers.empty() && (reply.status == 412 || reply.status == 501);
+      const bool is_spared = !requests[i].headers.empty() &&
+                             (reply.status == 400 || reply.status == 412 || reply.status == 501);
       const bool is_settled = requests[i].method == "DELETE" && (reply.status == 404 || is_spared);
       if (!reply.is_ok() && !is_settled) objects::refuse(requests[i].url, reply);
     } catch (const std::exception&) {

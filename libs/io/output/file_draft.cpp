@@ -15,6 +15,7 @@
 #include "io/output/parquet/inner_seal.hpp"
 #include "io/output/piece.hpp"
 #include "io/output/seal.hpp"
+#include "objects/text.hpp"
 
 namespace bw::io {
 namespace {
@@ -60,12 +61,13 @@ class FileDraft final : public BucketDraft {
       : BucketDraft(destination, std::move(area), std::move(attempt)), max_parts_(max_parts) {}
 
   // Nobody knows how long a Parquet file will be. After 46 GB its parts double with every 500, so
-  // that they can come to 4 TB.
+  // that they can come to 4 TB, unless the store has refused that.
   std::int64_t bytes_of_range(std::int64_t index) const override {
     constexpr std::int64_t steps = 20;
     constexpr std::int64_t doublings = 9;
     if (!has_footer_) return range_bytes;
     if (index >= max_parts_) destination_.fail("it would be too large for one object");
+    if (equal_part_bytes_ > 0) return equal_part_bytes_;
     return range_bytes << std::max<std::int64_t>(
                0, index * steps / max_parts_ + 1 + doublings - steps);
   }
@@ -100,13 +102,22 @@ class FileDraft final : public BucketDraft {
     return kept_from_ && make_range(index, copy);
   }
 
-  void expect_footer() override { has_footer_ = true; }
+  void expect_footer() override {
+    constexpr std::int64_t max_part_bytes = std::int64_t{4} << 30;
+    has_footer_ = true;
+    const auto note = asking_the_store(destination_, [&] { return client_.get(note_of_parts()); });
+    if (!note) return;
+    equal_part_bytes_ =
+        std::clamp(objects::parse_integer(note->bytes), range_bytes, max_part_bytes);
+  }
 
   void put_footer(const Bytes& rest_of_rows, const Bytes& footer) override {
     BW_REQUIRE(std::ranges::count(stored_, 0, &StoredPart::size) == 0);
     const Bytes last = parquet::sealed_last_part(destination_, stored_, rest_of_rows, footer);
     destination_.add_draft(in_hex(parquet::seal_in_last_part(last, footer)));
-    put_range(std::ssize(stored_), {last});
+    const std::uint64_t previous_bytes = stored_.empty() ? 0 : stored_.back().size;
+    for (const Bytes& part : parquet::cut_last_part(last, previous_bytes))
+      put_range(std::ssize(stored_), {part});
   }
 
  private:
@@ -291,7 +302,7 @@ class FileDraft final : public BucketDraft {
       const std::string found = etag_there();
       replacement_.check();
       keep_earlier_if_need_be();
-      if (found == refused) return join_parts(false, "").value_or("");
+      if (found == refused) return join_parts_without_condition();
       try {
         if (auto etag = join_parts(found.empty(), found)) return *etag;
       } catch (const objects::Refused& refusal) {
@@ -307,6 +318,25 @@ class FileDraft final : public BucketDraft {
     destination_.fail("other jobs keep replacing it; to write it again: blockwork resume");
   }
 
+  // Some stores, such as R2, say only now that all parts must have one size. The file's length is
+  // known by then, so a note tells the job's next writer which size will do.
+  std::string join_parts_without_condition() const try {
+    return join_parts(false, "").value_or("");
+  } catch (const objects::Refused& refusal) {
+    const auto has_grown = [&](const StoredPart& part) { return part.size > stored_[0].size; };
+    if (refusal.status != 400 || std::ranges::none_of(stored_, has_grown)) throw;
+    std::int64_t size = 0;
+    for (const StoredPart& part : stored_) size += static_cast<std::int64_t>(part.size);
+    // Another writer may join the rows into other groups, which changes the length a little.
+    const std::int64_t bytes = part_bytes_for(destination_, size + size / 8, max_parts_);
+    client_.put(note_of_parts(), std::to_string(bytes));
+    destination_.fail(
+        "the store refuses parts of several sizes; to write it again in parts of one size: "
+        "blockwork resume");
+  }
+
+  std::string note_of_parts() const { return area_ + "markers/size-of-parts"; }
+
   // A store may copy all the bytes again before it replies. A successor would wait as long, so for
   // a second with each part the wait counts as progress, and the writer keeps its role.
   std::optional<std::string> join_parts(bool if_absent, const std::string& if_etag) const {
@@ -320,6 +350,7 @@ class FileDraft final : public BucketDraft {
 
   const std::int64_t max_parts_;
   bool has_footer_ = false;
+  std::int64_t equal_part_bytes_ = 0;   // if an earlier writer has left a note
   bool has_upload_ = false;             // guarded by `mutex_`
   std::vector<StoredPart> stored_;      // if it has a footer; guarded by `mutex_`
   std::map<std::size_t, Part> ranges_;  // in the attempt; guarded by `mutex_`

@@ -16,6 +16,7 @@
 
 #include "base/threads.hpp"
 #include "io/output/bucket_draft.hpp"
+#include "io/output/bucket_intents.hpp"
 #include "io/output/bucket_late_pieces.hpp"
 #include "io/output/bucket_settling.hpp"
 #include "io/output/bucket_store.hpp"
@@ -185,7 +186,10 @@ class StoreDraft final : public BucketDraft {
     if (!is_there_) {
       const StoreListing found = check_copies();
       if (replacement_.must_keep()) keep(found);
-      if (!write_claim({attempt_, found.etag_of_root()})) fail_as_disturbed();
+      // No rival takes the claim of an attempt that is alive, so this needs no intent.
+      const std::string text = Claim{attempt_, found.etag_of_root()}.text();
+      if (!is_claim_put(text)) copy_claim(text);
+      if (!has_claim(text)) fail_as_disturbed();
       bury_arrays(found);
       if (!has_chunks_) place_chunks(found, keys_beside(found));
       copy_if([](const std::string& key) { return !keys_of_chunk(key) && key != root_metadata; });
@@ -227,30 +231,66 @@ class StoreDraft final : public BucketDraft {
 
   bool try_to_claim() {
     const StoreListing found(destination_);
-    if (const std::string objection = objection_to_claim(found.claim, area_); !objection.empty()) {
-      if (!destination_.succession().replaced_stamp ||
-          !objection_to_unsettled(destination_).empty())
-        destination_.fail(objection);
-      check_alive();
-      fence_claimant(destination_, *found.claim);
-      return false;
-    }
+    if (found.claim && !is_out_of_the_way(*found.claim)) return false;
     claim_ = found.claim ? found.claim->object : objects::Object();
     check_alive();
     const bool is_nobodys = found.objects.empty() || found.is_being_switched();
-    return write_claim({attempt_, is_nobodys ? found.etag_of_root() : ""});
+    const std::string text = Claim{attempt_, is_nobodys ? found.etag_of_root() : ""}.text();
+    // A server may honour one writer's condition and refuse another's, so all look for intents.
+    if (is_claim_put(text)) return has_no_rivals() && has_claim(text);
+    const Intent intent(destination_, text);
+    if (!has_no_rivals()) return false;
+    copy_claim(text);
+    return has_claim(text);
   }
 
-  // It takes the place of `claim_`, and of no other.
-  bool write_claim(const Claim& claim) {
-    const std::string url = url_of(Claim::key);
-    const std::string text = claim.text();
+  // If another job's claim or intent holds, this fails, or fences that job and returns false.
+  bool is_out_of_the_way(const objects::Contents& claim) const {
+    const std::string objection = objection_to_claim(claim, area_);
+    if (objection.empty()) return true;
+    if (!destination_.succession().replaced_stamp || !objection_to_unsettled(destination_).empty())
+      destination_.fail(objection);
+    check_alive();
+    fence_claimant(destination_, claim);
+    return false;
+  }
+
+  // While this attempt is alive, the other attempts of its job are earlier ones.
+  bool has_no_rivals() const {
+    for (const objects::Contents& intent : intents_to_claim(destination_)) {
+      if (Claim::of(intent.bytes).attempt == attempt_) continue;
+      if (!is_out_of_the_way(intent)) return false;
+      check_alive();
+      client_.remove(intent.object.url);
+    }
+    return true;
+  }
+
+  // Asks the server to put it in the place of `claim_`, and of no other. Returns false if the
+  // server refuses although the condition holds, and so has no such conditions.
+  bool is_claim_put(const std::string& text) const {
     const objects::Headers condition = claim_.etag.empty()
                                            ? objects::Headers{{"if-none-match", "*"}}
                                            : objects::Headers{{"if-match", claim_.etag}};
-    const objects::Reply reply = objects::send_one({"PUT", url, {}, condition, text}, {});
-    if (!reply.is_ok() && reply.status != 412 && reply.status != 404) objects::refuse(url, reply);
-    const std::optional<objects::Contents> there = client_.get(url);
+    return objects::send_one({"PUT", url_of(Claim::key), {}, condition, text}, {}).is_ok() ||
+           !is_claim_as_seen();
+  }
+
+  bool is_claim_as_seen() const {
+    return client_.head(url_of(Claim::key)).value_or(objects::Object()).etag == claim_.etag;
+  }
+
+  // Unlike a plain PUT, a copy finds no source if it arrives after this attempt has been fenced.
+  void copy_claim(const std::string& text) const {
+    const Part source = gather({Bytes::copy_of(text)});
+    check_alive();
+    if (is_claim_as_seen())
+      copy_of(source, [&](auto& from) { return copier_.copy(from, url_of(Claim::key)); });
+    client_.remove(area_ + source.file);
+  }
+
+  bool has_claim(const std::string& text) {
+    const std::optional<objects::Contents> there = client_.get(url_of(Claim::key));
     if (!there || there->bytes != text) return false;
     claim_ = there->object;
     return true;
@@ -328,8 +368,8 @@ class StoreDraft final : public BucketDraft {
       }
       return true;
     };
-    const bool has_claim = found.claim && found.claim->object.etag == claim_.etag;
-    if (!has_claim || !std::ranges::all_of(etags_, is_there)) fail_as_disturbed();
+    const bool is_claimed = found.claim && found.claim->object.etag == claim_.etag;
+    if (!is_claimed || !std::ranges::all_of(etags_, is_there)) fail_as_disturbed();
     return found;
   }
 

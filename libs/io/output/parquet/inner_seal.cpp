@@ -54,7 +54,8 @@ struct Layout {
   std::vector<Entry> entries;
   std::uint64_t last_part = 0;  // its offset
   std::uint64_t largest_part = Draft::range_bytes;
-  std::uint64_t footer = 0;  // its offset
+  std::uint64_t previous_part = 0;  // the size of that before the last
+  std::uint64_t footer = 0;         // its offset
   Hash seal;
 };
 
@@ -73,7 +74,8 @@ std::optional<Layout> layout_of(const objects::Object& file) {
   if (!read_backward<Entry>(file, end, layout.entries)) return std::nullopt;
   for (const Entry& entry : layout.entries) {
     if (entry.end <= layout.last_part || entry.end > end) return std::nullopt;
-    layout.largest_part = std::max(layout.largest_part, entry.end - layout.last_part);
+    layout.previous_part = entry.end - layout.last_part;
+    layout.largest_part = std::max(layout.largest_part, layout.previous_part);
     layout.last_part = entry.end;
   }
   if (end - layout.last_part > 2 * layout.largest_part) return std::nullopt;
@@ -92,17 +94,27 @@ bool has_listed_parts(const Destination& destination, const objects::Object& fil
   return matches;
 }
 
-// Gives nothing unless the last part, which lists all others, matches the seal.
-std::optional<Hash> md5_of_sealed_parts(const Destination& destination, const objects::Object& file,
-                                        const Layout& layout) {
+// The MD5s that an ETag of the file may have: an earlier release did not cut its last part. Gives
+// none unless the last part, which lists all others, matches the seal.
+std::vector<Hash> md5s_of_sealed_parts(const Destination& destination, const objects::Object& file,
+                                       const Layout& layout) {
   const Bytes last = read(file, layout.last_part, file.bytes);
-  if (layout.last_part + last.size() != static_cast<std::uint64_t>(file.bytes)) return std::nullopt;
-  std::vector<Hash> md5s;
-  for (const Entry& entry : layout.entries) md5s.push_back(entry.md5);
-  md5s.push_back(md5_of(last));
+  if (layout.last_part + last.size() != static_cast<std::uint64_t>(file.bytes)) return {};
+  std::vector<Hash> found;
+  for (const std::vector<Bytes>& ending : {cut_last_part(last, layout.previous_part), {last}}) {
+    std::vector<Hash> md5s;
+    for (const Entry& entry : layout.entries) md5s.push_back(entry.md5);
+    for (const Bytes& part : ending) md5s.push_back(md5_of(part));
+    found.push_back(md5_of_parts(md5s));
+    if (ending.size() == 1) break;
+  }
   std::memset(last.data() + (layout.footer - layout.last_part - sizeof(Hash)), 0, sizeof(Hash));
-  if (seal_for(destination, last) != layout.seal) return std::nullopt;
-  return md5_of_parts(md5s);
+  if (seal_for(destination, last) != layout.seal) return {};
+  return found;
+}
+
+bool has_etag_among(const objects::Object& file, const std::vector<Hash>& md5s) {
+  return std::ranges::count(md5s, md5_in_etag(file.etag)) > 0;
 }
 
 }  // namespace
@@ -120,6 +132,14 @@ Bytes sealed_last_part(const Destination& destination, std::span<const StoredPar
   return last;
 }
 
+std::vector<Bytes> cut_last_part(const Bytes& last, std::uint64_t bytes_of_previous_part) {
+  const auto step = std::max<std::uint64_t>(bytes_of_previous_part, Draft::range_bytes);
+  std::vector<Bytes> parts;
+  for (std::uint64_t at = 0; at < last.size(); at += step)
+    parts.push_back(last.slice(at, std::min<std::uint64_t>(step, last.size() - at)));
+  return parts;
+}
+
 Hash seal_in_last_part(const Bytes& last, const Bytes& footer) {
   Hash seal;
   std::memcpy(static_cast<void*>(&seal), last.data() + last.size() - footer.size() - sizeof seal,
@@ -134,7 +154,7 @@ std::optional<Hash> inner_seal_of(const objects::Object& file) {
 
 bool etag_confirms_inner_seal(const Destination& destination, const objects::Object& file) {
   const std::optional<Layout> layout = layout_of(file);
-  return layout && md5_of_sealed_parts(destination, file, *layout) == md5_in_etag(file.etag);
+  return layout && has_etag_among(file, md5s_of_sealed_parts(destination, file, *layout));
 }
 
 bool matches_inner_seal(const Destination& destination, const objects::Object& file,
@@ -142,8 +162,9 @@ bool matches_inner_seal(const Destination& destination, const objects::Object& f
   const std::optional<Layout> layout = layout_of(file);
   if (!layout) return false;
   if (may_go_by_times(scrutiny, file.bytes, 1)) return true;
-  const std::optional<Hash> md5 = md5_of_sealed_parts(destination, file, *layout);
-  return md5 && (md5 == md5_in_etag(file.etag) || has_listed_parts(destination, file, *layout));
+  const std::vector<Hash> md5s = md5s_of_sealed_parts(destination, file, *layout);
+  return !md5s.empty() &&
+         (has_etag_among(file, md5s) || has_listed_parts(destination, file, *layout));
 }
 
 }  // namespace bw::io::parquet

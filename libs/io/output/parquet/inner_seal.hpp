@@ -7,9 +7,12 @@
 
 namespace bw::io::parquet {
 
-// The part that follows `earlier` and ends the file: the rest of the rows, the seal and the footer.
+// All that follows `earlier`: the rest of the rows, the seal and the footer.
 Bytes sealed_last_part(const Destination& destination, std::span<const StoredPart> earlier,
                        const Bytes& rest, const Bytes& footer);
+
+// Cuts that into parts of the upload. Some stores take no last part that is larger than the others.
+std::vector<Bytes> cut_last_part(const Bytes& last, std::uint64_t bytes_of_previous_part);
 
 // The first reads only the last part. The second reads the others too, if the first is false.
 bool etag_confirms_inner_seal(const Destination& destination, const objects::Object& file);
