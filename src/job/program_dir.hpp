@@ -42,9 +42,9 @@ class Turn {
   Turn(const Turn&) = delete;
   ~Turn();
 
-  // Chooses the directory for a job, given its serial, identity and call site. Throws BadInput, or
+  // Chooses the directory for a job, given its serial, identity and name. Throws BadInput, or
   // JobFailed if the program has been asked to stop.
-  JobPlace begin(const RunOptions& options, const JobPosition& launched);
+  JobPlace begin(const RunOptions& options, const JobPosition& launched, bool lacks_name);
   void finish() { is_done_ = true; }
 
  private:
@@ -57,8 +57,6 @@ class Turn {
 
 // The jobs of an earlier run that a resumed program has not come to yet, in order.
 std::vector<JobDir> earlier_jobs_to_come(const RunOptions& options);
-// The same, with those that it has passed over.
-std::vector<JobDir> earlier_jobs_not_taken(const RunOptions& options);
 
 // What the job that is launched next was told in an earlier run, if the program is being resumed.
 std::optional<Resources> earlier_resources(const RunOptions& options, const std::string& request);

@@ -162,7 +162,7 @@ def test_a_node_does_not_take_other_currents_for_the_last_append(jobs, start_nod
         record.run(0, end)
     confirmed = contents(jobs.folder, record.names)
     reverse_currents(record, 5)
-    node = start_node("a", [BLOCKWORK, *words(*record.words(0, 6), "--append")], machines=1)
+    node = start_node("a", [BLOCKWORK, *words(*record.words(0, 6), "--append --exist-ok")], machines=1)
     assert node.wait() == 2 and contents(jobs.folder, record.names) == confirmed, node.stderr
 
 
@@ -251,7 +251,7 @@ def test_a_record_of_zarr_in_a_bucket_goes_on_after_its_writer_was_stopped(jobs,
         if then == "wake":
             os.kill(first.process.pid, signal.SIGCONT)
             assert first.wait() == 1, first.stderr
-        record.run(6, 7)
+        record.run(6, 7, "--append --exist-ok")
     for name in record.names:
         s3.download(record.at + name, jobs.folder / name)
     record.assert_reaches(7)

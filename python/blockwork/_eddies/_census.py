@@ -19,7 +19,6 @@ from .._fingerprint import _identity
 from .._fingerprint._arguments import library_call, present_call
 from .._launching import _node, _options
 from .._plans._job import Job
-from .._reading import _ahead
 from .._reading._datasets import expanded_paths
 from . import _catalogs, _census_input, _census_keywords
 
@@ -49,7 +48,10 @@ def census(files: "str | os.PathLike | Iterable[str | os.PathLike] | xarray.Data
             `links="links.csv"`, `gap=2` or `machines=3`. Run options on a script's command line take precedence.
             With a list for `sigma` or `threshold`, each path needs `{sigma}` or `{threshold}` in it.
             `select={"time": slice("2019-02", "2019-06"), "y": (-50, -30)}` reads only those ranges.
-            `append=True` extends `output`, the labels and the links by the files' new snapshots.
+            With a Dataset whose files differ in a unit, `measure={"sst": "degC"}` states the one to which
+            you have converted them.
+            `append=True` extends `output`, the labels and the links by the files' new snapshots. If there are none,
+            it needs `exist_ok=True`, as an append of `compute` does.
             `open_labels` lines the labels up with the input.
 
     Returns:
@@ -78,12 +80,11 @@ def census(files: "str | os.PathLike | Iterable[str | os.PathLike] | xarray.Data
         else:  # The first plan presumes that the files of a long record are alike.
             plan, result = _engine.with_second_plan(lambda: _run(source, own, options, reads_all_headers=False),
                                                     lambda: _run(source, own, options, reads_all_headers=True))
+    plan.refuse_if_extended(given)
     catalogs = [_catalogs.Catalog(*one) for one in plan.catalogs(result)]
     for file in plan.outputs():
         if all(file.path() != one.path for one in catalogs):  # those are checked as they are read
             LibraryCall._refuse_if_replaced(file, os.fsdecode(file.path()))
-    _ahead.note(written := [os.fsdecode(file.path()) for file in plan.outputs()], plan.are_outputs_ahead())
-    _ahead.note_passed(written)
     table = _catalogs.table_of(catalogs, _census_keywords.cutoffs(own))
     outcome = json.loads(_engine.outcome_as_json(result)) | {"seconds": round(time.monotonic() - began, 3)}
     object.__setattr__(table, "attrs", {name: value for name, value in outcome.items() if name != "catalog"})
@@ -91,12 +92,16 @@ def census(files: "str | os.PathLike | Iterable[str | os.PathLike] | xarray.Data
 
 
 def _input_of(files: Any, own: dict[str, Any]) -> _census_input.CensusInput:
+    stated = _census_keywords.take_stated_units(own)
     if hasattr(files, "data_vars"):
         if own.get("apply_valid_range"):
             raise BadInput("a Dataset keeps xarray's values, so `apply_valid_range` needs the paths of its files: give "
                            "those, or mask the values with .where()")
         own["ignore_valid_range"] = True  # a Dataset keeps xarray's values, also where its files are read
-        return _census_input.input_for(files, own, present_call().rereadable)
+        return _census_input.input_for(files, own, present_call().rereadable, stated)
+    if stated:
+        raise BadInput("files are measured in the units that they state, so `measure` takes only names with paths: "
+                       f"give measure={own['measure']!r}, or a Dataset that you have converted")
     if hasattr(files, "dims"):
         raise BadInput("the census takes a Dataset with u and v or a height, not one DataArray")
     files = files if isinstance(files, (str, os.PathLike)) else list(files)
