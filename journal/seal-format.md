@@ -35,6 +35,8 @@ A chunk's value is its MD5. A single file's is the MD5 of its parts' MD5s, and i
 
 A Parquet table has format 3, which lies [inside the file](parts-by-errand.md), just before the footer. Its numbers are little-endian and have 64 bits. An MD5 is two of them: its first and its last 16 hexadecimal digits.
 
+Here the *last part* is all that follows the full ranges of rows. If it is longer than the part before it, it is [sent in several](stores-as-they-are.md#parts-of-one-size) of that size.
+
 1. For each part of the upload but the last: the offset at which that part ends, and its MD5.
 2. The count of those entries, and the eight letters `bw-seal3`.
 3. The 16 bytes of the digest. The value of its one entry is the MD5 of the last part, which holds all of this and the footer, with zeros in the digest's place.
