@@ -190,5 +190,6 @@ def test_the_census_of_a_file_stays_within_the_least_that_it_asks_for(jobs, chun
 def test_with_ample_memory_nothing_is_said_of_it_although_windows_end_inside_chunks(jobs):
     file = jobs.folder / "ocean.nc"
     assert blockwork("synth 91,1,128,344 -o", file).returncode == 0
-    done = blockwork("census", deflated(file, (20, 1, 64, 344)), "--memory 8G --processes 4 -o", jobs.folder / "out.csv")
+    file = deflated(file, (20, 1, 64, 344))
+    done = blockwork("census", file, "--memory 8G --processes 4 -o", jobs.folder / "out.csv")
     assert done.returncode == 0 and "to fit in memory" not in done.stderr

@@ -89,7 +89,8 @@ def test_a_job_survives_the_death_of_a_node(slurm):
 @pytest.mark.parametrize("slurm", [",bf_interval=1"], indirect=True)  # Only backfilling starts such a job.
 def test_a_heterogeneous_job_uses_all_of_its_components(slurm):
     files = f"--output {slurm.dir}/%j.out --error {slurm.dir}/%j.err"
-    batch = Batch(slurm, slurm.run("sbatch --parsable --nodes 1", files, ": --nodes 2", SCRIPT, *gated_job(slurm)).strip())
+    id = slurm.run("sbatch --parsable --nodes 1", files, ": --nodes 2", SCRIPT, *gated_job(slurm))
+    batch = Batch(slurm, id.strip())
     status = wait_for(batch, lambda status: status["round"] > 10)
     assert [len(machine["pids"]) for machine in status["machines"]] == [3, 3, 3]
     (slurm.dir / "gate").touch()
@@ -99,7 +100,8 @@ def test_a_heterogeneous_job_uses_all_of_its_components(slurm):
 def test_variables_that_are_meant_for_other_steps_do_no_harm(slurm):
     variables = ("SLURM_EXACT=1,SLURM_EXCLUSIVE=user,SRUN_CPUS_PER_TASK=4,SLURM_NTASKS_PER_GPU=1,SLURM_LABELIO=1,"
                  "SLURM_STDOUTMODE=lost.txt,SLURM_REMOTE_CWD=..,SLURM_SRUN_MULTI=1")
-    batch = slurm.submit(f"--export=ALL,{variables}", SCRIPT, "blockwork census --synthetic 2,1,64,64 -o out.csv --json")
+    census = "blockwork census --synthetic 2,1,64,64 -o out.csv --json"
+    batch = slurm.submit(f"--export=ALL,{variables}", SCRIPT, census)
     assert outcome(batch)["state"] == "done" and (slurm.dir / "out.csv").exists()
 
 

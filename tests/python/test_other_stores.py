@@ -89,7 +89,8 @@ def test_a_store_is_published_without_conditions_on_a_put(s3, monkeypatch, write
 
 
 @pytest.mark.parametrize("rival_has_conditions", [False, True])
-@pytest.mark.parametrize("moment, winner", [("PUT .*-intents/", 2), ("GET .*-intents", 1), ("PUT .*/.blockwork-claim", 1)])
+@pytest.mark.parametrize("moment, winner",
+                         [("PUT .*-intents/", 2), ("GET .*-intents", 1), ("PUT .*/.blockwork-claim", 1)])
 def test_two_writers_do_not_both_get_the_claim(s3, monkeypatch, script, tmp_path, cells, moment, winner,  # noqa: F811
                                                rival_has_conditions):
     """The first writer is held from that moment until the second has failed, or is about to write its chunks."""

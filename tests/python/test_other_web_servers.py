@@ -82,7 +82,8 @@ def catalog(source, folder):
     return (folder / "eddies.csv").read_bytes()
 
 
-@pytest.mark.parametrize("name, shape", [("small.nc", "2,1,64,128"), ("large.nc", "2,1,256,512"), ("a.zarr", "2,1,64,128")])
+@pytest.mark.parametrize("name, shape",
+                         [("small.nc", "2,1,64,128"), ("large.nc", "2,1,256,512"), ("a.zarr", "2,1,64,128")])
 @pytest.mark.parametrize("etag, whole", [(None, 206), ('W/"weak"', 200), ('"strong"', 200)])
 def test_the_catalog_is_that_of_the_local_file(tmp_path, name, shape, etag, whole):
     expected = catalog(publish(tmp_path, name, shape), tmp_path)
