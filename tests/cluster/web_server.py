@@ -8,7 +8,6 @@ import threading
 import zlib
 
 
-@contextlib.contextmanager
 def serving(folder, answers_head=True, compresses_from_bytes=None, otherwise=None, fault=lambda path: None,
             gives_dates=False):
     """Gives its URL. `otherwise` is the contents of any chunk of Zarr 2 that has no file.
@@ -57,13 +56,19 @@ def serving(folder, answers_head=True, compresses_from_bytes=None, otherwise=Non
         def log_message(self, *_):
             pass
 
+    return running(Handler)
+
+
+@contextlib.contextmanager
+def running(handler):
+    """Gives the URL of a server on loopback."""
     class Server(http.server.ThreadingHTTPServer):
         request_queue_size = 512
 
         def handle_error(self, *_):
             pass
 
-    with Server(("127.0.0.1", 0), Handler) as server:
+    with Server(("127.0.0.1", 0), handler) as server:
         threading.Thread(target=server.serve_forever, args=[0.01], daemon=True).start()
         try:
             yield f"http://127.0.0.1:{server.server_port}"

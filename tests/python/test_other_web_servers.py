@@ -1,6 +1,5 @@
 """Web servers that give no strong ETag, or that answer a range of a whole file with status 200."""
 
-import contextlib
 import email.utils
 import http.server
 import itertools
@@ -8,18 +7,17 @@ import os
 import re
 import subprocess
 import sys
-import threading
 import time
 
 import pytest
 import xarray as xr
 from harness import blockwork
+from web_server import running
 
 pytestmark = pytest.mark.filterwarnings("ignore::UserWarning")
 LONG_AGO = 1_500_000_000
 
 
-@contextlib.contextmanager
 def serving(folder, etag=None, whole=206, has_ranges=True, before=lambda path: None):
     """It gives Last-Modified, and `etag` for every file. `whole` is the status for a range that covers its file."""
     class Handler(http.server.BaseHTTPRequestHandler):
@@ -50,18 +48,7 @@ def serving(folder, etag=None, whole=206, has_ranges=True, before=lambda path: N
         def log_message(self, *_):
             pass
 
-    class Server(http.server.ThreadingHTTPServer):
-        request_queue_size = 512
-
-        def handle_error(self, *_):
-            pass
-
-    with Server(("127.0.0.1", 0), Handler) as server:
-        threading.Thread(target=server.serve_forever, args=[0.01], daemon=True).start()
-        try:
-            yield f"http://127.0.0.1:{server.server_port}"
-        finally:
-            server.shutdown()
+    return running(Handler)
 
 
 def publish(folder, name, shape="2,1,64,128", seed=1):
