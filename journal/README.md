@@ -183,6 +183,7 @@ The tables below list every page. [docs/performance.md](../docs/performance.md) 
 | [one-way-out](one-way-out.md) | The result and gathered lists travel in the output log, and their own path of replication is gone. |
 | [editions](editions.md) | A job replaces only the edition that it found or has made, and a record goes on after a killed append. |
 | [encoding-outputs](encoding-outputs.md) | One function encodes every output, and an append never decodes its record. |
+| [stores-as-they-are](stores-as-they-are.md) | How an upload knows its own object, when a time can stand for an ETag, how writers exclude each other without conditions, and why a `chmod` still ends a job. |
 
 ## What the analyst sees
 | page | decision |
@@ -315,3 +316,5 @@ These pages record what reviewers found. They are not decisions.
 | [second-fixes-of-66255f74](reviews/second-fixes-of-66255f74.md) | Three checks of those fixes as a whole, three of the next ones, 400,000 seeds, and the tests that changed. |
 | [fourth-fixes-of-66255f74](reviews/fourth-fixes-of-66255f74.md) | Eight more checks, two fixes that were undone, and the seeds that still fail. |
 | [third-fixes-of-66255f74](reviews/third-fixes-of-66255f74.md) | Ten more checks, the seeds, the programs of earlier guides, and the tests that changed. |
+| [readers-and-maps-after-05d6177e](reviews/readers-and-maps-after-05d6177e.md) | A check of the readers, the maps and the rule on units: five wrong answers, and records that could not be extended. |
+| [rules-for-scripts](reviews/rules-for-scripts.md) | Names, appends, pools' modules, replaced stores, the lasting folder and carried merges under faults, and a second reading of their changed tests. |

@@ -7,7 +7,7 @@ The open ones are the [known issues](../../docs/known-issues.md#open-bugs).
 Where no fix is possible, the page has the proof, and the bug is
 one of the [limits](../../docs/known-issues.md). `tools/bug_index.py` writes this page.
 
-Of 1113 bugs, 1084 are fixed and 25 are open. For 4, no fix is possible.
+Of 1139 bugs, 1108 are fixed and 26 are open. For 5, no fix is possible.
 
 ## A replica counts only on evidence, and a job is done only when its own output is published
 
@@ -117,8 +117,10 @@ Of 1113 bugs, 1084 are fixed and 25 are open. For 4, no fix is possible.
 | [A Zarr array of five axes is refused if its chunks reach beyond the axis of length 1](a-zarr-array-with-chunks-beyond-a-fifth-axis-is-refused.md) | broken promise | 4 | open |
 | [After a killed append, a store in a bucket is refused if xarray has opened it](an-unsettled-store-is-refused-through-xarray.md) | broken promise | 5 | open |
 | [After arithmetic or a renaming, the census took nominal axes, or another field's map, for the grid](a-computed-dataset-falls-back-to-nominal-axes.md) | wrong answer | 1 | fixed |
+| [A loaded Dataset lost a mark that xarray had dropped](a-loaded-dataset-loses-a-mark-that-xarray-drops.md) | wrong answer | 1 | fixed |
 | [A pool reads the file that has replaced an open one](a-pool-reads-the-file-that-replaced-an-open-one.md) | wrong answer | 1 | fixed |
 | [A rotated pole was taken for the true one](a-rotated-pole-is-taken-for-the-true-one.md) | wrong answer | 1 | fixed |
+| [A C-grid on a projection had the areas of its map](a-staggered-projection-has-the-areas-of-its-map.md) | wrong answer | 1 | fixed |
 | [A stale valid range turned the strongest currents into land](a-stale-valid-range-turns-currents-into-land.md) | wrong answer | 1 | fixed |
 | [An array that a bucket did not list gave an empty catalog](absent-array-in-a-bucket-gives-empty-catalog.md) | wrong answer | 1 | fixed |
 | [An epoch with the day first gave dates in the first century](an-epoch-with-the-day-first.md) | wrong answer | 1 | fixed |
@@ -130,6 +132,7 @@ Of 1113 bugs, 1084 are fixed and 25 are open. For 4, no fix is possible.
 | [A job missed a shard that had been absent when the script looked](job-misses-a-shard-that-was-absent-at-a-glance.md) | wrong answer | 1 | fixed |
 | [The outputs of joined files had dates that the input lacked](joined-files-give-dates-that-the-input-lacks.md) | wrong answer | 1 | fixed |
 | [The labels of one day were given the date of another](labels-of-one-day-get-the-date-of-another.md) | wrong answer | 1 | fixed |
+| [Land that missed a small mark gave an empty catalog](land-that-misses-a-small-mark-gives-an-empty-catalog.md) | wrong answer | 1 | fixed |
 | [Land that missed its fill value gave an empty catalog](land-that-misses-its-mark-gives-an-empty-catalog.md) | wrong answer | 1 | fixed |
 | [An eddy on the seam was cut in two if land had no coordinates](land-without-coordinates-opens-the-seam.md) | wrong answer | 1 | fixed |
 | [A machine that lost its mount reported its snapshots as land](machine-that-loses-its-mount-reports-land.md) | wrong answer | 1 | fixed |
@@ -148,6 +151,7 @@ Of 1113 bugs, 1084 are fixed and 25 are open. For 4, no fix is possible.
 | [A web server that answers HEAD with 404 gave an empty catalog](web-server-without-head-gives-empty-catalog.md) | wrong answer | 1 | fixed |
 | [A Zarr 2 store on a web server was refused as changed](zarr-2-on-the-web-is-refused-as-changed.md) | broken promise | 1 | fixed |
 | [A compressed Zarr store from the NetCDF library was read as noise](zarr-from-the-netcdf-library-is-read-as-noise.md) | wrong answer | 1 | fixed |
+| [Zarr's default fill of 0 masked water beside a stated `_FillValue`](zarrs-default-fill-masks-water-beside-a-stated-mark.md) | wrong answer | 1 | fixed |
 | [The fill value of a Zarr array replaced the `_FillValue` of its attributes](zarrs-fill-value-replaces-the-attribute.md) | wrong answer | 1 | fixed |
 | [Times of Zarr's own type for dates counted as no times](zarrs-own-dates-are-dropped.md) | wrong answer | 1 | fixed |
 | [A few seconds of 503s failed a job whose store was read by fsspec](503s-fail-a-job-that-fsspec-reads.md) | broken promise | 2 | fixed |
@@ -232,6 +236,7 @@ Of 1113 bugs, 1084 are fixed and 25 are open. For 4, no fix is possible.
 | [A 503 failed the census's copy of a remote file, or a mean before the job](a-503-fails-the-copy-of-a-remote-file.md) | broken promise | 3 | fixed |
 | [A page of links with no length and no `<html>`, which is always cut at one byte, drops snapshots](a-bare-page-that-is-always-cut-drops-snapshots.md) | wrong answer | 3 | fixed |
 | [A Zarr filter with big-endian numbers is refused as an unknown codec](a-big-endian-filter-is-called-an-unknown-codec.md) | lesser fault | 3 | fixed |
+| [The command could not read a bucket whose requester pays](a-bucket-whose-requester-pays-cannot-be-read.md) | lesser fault | 3 | fixed |
 | [A C-grid that is periodic along one axis was refused](a-c-grid-that-is-periodic-along-one-axis-is-refused.md) | broken promise | 3 | fixed |
 | [A C-grid gets other coordinates once no file that the census sees has the maps of its cells](a-c-grid-without-the-maps-of-its-cells-gets-other-coordinates.md) | wrong answer | 3 | fixed |
 | [A callback could read days of a growing remote store that another had not seen](a-callback-reads-days-that-another-did-not-see.md) | wrong answer | 3 | fixed |
@@ -260,11 +265,14 @@ Of 1113 bugs, 1084 are fixed and 25 are open. For 4, no fix is possible.
 | [A mask of 0 and 255 gave an empty catalog](a-mask-of-0-and-255-gives-an-empty-catalog.md) | wrong answer | 3 | fixed |
 | [A new or remote store is refused if the script has changed its dates and let go of the Dataset](a-new-store-with-dates-of-the-scripts-own-is-refused.md) | broken promise | 3 | fixed |
 | [A pool called every sharded Zarr array of bytes or booleans replaced](a-pool-calls-a-sharded-store-of-bytes-replaced.md) | broken promise | 3 | fixed |
+| [A profile that the aws command reads was not understood](a-profile-that-botocore-reads-is-not-understood.md) | broken promise | 3 | fixed |
+| [A server that answers a range of a whole object with status 200 was refused](a-range-of-a-whole-object-may-get-status-200.md) | broken promise | 3 | fixed |
 | [After a recovery, a step read the cells that a later step had written](a-recovery-reads-what-the-job-has-overwritten.md) | wrong answer | 3 | fixed |
 | [A remote store that a package opened for a callback was not watched](a-remote-store-that-a-package-opens-is-not-watched.md) | wrong answer | 3 | fixed |
 | [A remote store that only a callback opened was refused if it grew](a-remote-store-that-grows-under-a-callback-is-refused.md) | broken promise | 3 | fixed |
 | [A remote store that only a callback opened could change or lose chunks](a-remote-store-that-only-a-callback-opens-is-not-watched.md) | wrong answer | 3 | fixed |
 | [A replaced store passes if the script has reduced its dates away, and kept nothing that has them](a-replaced-store-passes-if-nothing-remembers-its-dates.md) | unnoticed change | 3 | fixed |
+| [A rolled or reversed array passes for a store that was rewritten in that order](a-rolled-or-reversed-array-passes-for-a-rewritten-store.md) | wrong answer | 3 | fixed |
 | [A selection of times misses a misplaced file of a long record](a-selection-of-times-misses-a-misplaced-file.md) | wrong answer | 3 | fixed |
 | [The census of one snapshot of a store that has depth first took its levels for snapshots](a-snapshot-of-a-file-with-depth-first-takes-depth-for-time.md) | wrong answer | 3 | fixed |
 | [A store that was opened before Blockwork was imported can get its old dates](a-store-opened-before-the-import-is-judged-by-its-dates.md) | wrong answer | 3 | fixed |
@@ -275,6 +283,7 @@ Of 1113 bugs, 1084 are fixed and 25 are open. For 4, no fix is possible.
 | [A track with a missing time has a speed of almost 0](a-track-with-a-missing-time-has-a-speed.md) | wrong answer | 3 | fixed |
 | [A velocity that was named alone got the partner of another](a-velocity-named-alone-gets-the-partner-of-another.md) | wrong answer | 3 | fixed |
 | [A pattern on a web server dropped files whose names have a colon](a-web-pattern-drops-names-with-colons.md) | wrong answer | 3 | fixed |
+| [A web server with ranges and times, but without strong ETags, was refused](a-web-server-without-etags-is-refused.md) | broken promise | 3 | fixed |
 | [A writable memory map that callbacks only read could change unseen](a-writable-map-that-callbacks-only-read-is-not-watched.md) | wrong answer | 3 | fixed |
 | [One part of a Zarr array could change unseen while the job filled another](a-zarr-array-that-the-job-fills-in-part-is-not-watched.md) | wrong answer | 3 | fixed |
 | [An append to a long record misses a misplaced file](an-append-to-a-long-record-misses-a-misplaced-file.md) | wrong answer | 3 | fixed |
@@ -332,7 +341,9 @@ Of 1113 bugs, 1084 are fixed and 25 are open. For 4, no fix is possible.
 | [Uneven levels, of which one was empty, were refused as an outer join](uneven-levels-are-taken-for-an-outer-join.md) | broken promise | 3 | fixed |
 | [A file that has only a height got the wrong advice](a-file-of-heights-gets-the-wrong-advice.md) | wrong message | 4 | fixed |
 | [An array of a Zarr store is dropped if it lies behind a link that leads nowhere](a-zarr-array-behind-a-dead-link-is-dropped.md) | wrong answer | 4 | fixed |
+| [NEMO's files of single processors were refused with a remedy that does not apply](nemos-files-of-single-processors-get-the-wrong-remedy.md) | wrong message | 4 | fixed |
 | [Unknown settings and extensions of Zarr were replaced by defaults](settings-of-zarr-3-get-defaults.md) | wrong answer | 4 | fixed |
+| [A roll that mends an axis's seam passes for a store that was rewritten so](a-roll-that-mends-a-seam-passes-for-a-rewritten-store.md) | wrong answer | 5 | fixed |
 | [Python read another object in place of one whose key has brackets](a-url-with-brackets-is-expanded-twice.md) | wrong answer | 5 | fixed |
 
 ## A file is replaced only if a job wrote it, and all outputs are published or none
@@ -371,6 +382,7 @@ Of 1113 bugs, 1084 are fixed and 25 are open. For 4, no fix is possible.
 | [An append that is killed, or collides with another, blocks the next](a-killed-append-blocks-the-next.md) | broken promise | 2 | fixed |
 | [A killed `compute` blocks its record of Zarr in a bucket](a-killed-compute-blocks-its-record-in-a-bucket.md) | broken promise | 2 | fixed |
 | [On FUSE, a machine that joins a job on a new host replaces a later output](a-new-host-replaces-a-later-output-on-fuse.md) | lost data | 2 | fixed |
+| [A record of 05d6177e whose times it had not read could not be extended](a-record-whose-times-were-not-read-is-not-extended.md) | broken promise | 2 | fixed |
 | [`write_by_rename` in a stalled `finish` replaced a newer file](a-stalled-finish-overwrites-newer-work.md) | lost data | 2 | fixed |
 | [A value becomes NetCDF's default fill](a-value-becomes-netcdfs-default-fill.md) | wrong answer | 2 | fixed |
 | [An append drops the encoding of coordinates](an-append-drops-the-encoding-of-coordinates.md) | broken promise | 2 | fixed |
@@ -404,6 +416,7 @@ Of 1113 bugs, 1084 are fixed and 25 are open. For 4, no fix is possible.
 | [A job that is killed as it starts replaces a later job's output when it is resumed](a-job-that-is-killed-as-it-starts-replaces-a-later-output.md) | lost data | 3 | fixed |
 | [An append takes a late snapshot for one without eddies](a-late-snapshot-passes-for-one-without-eddies.md) | wrong answer | 3 | fixed |
 | [A holder that returns alone does not say that the output was published elsewhere](a-lone-holder-does-not-say-that-the-output-exists.md) | lesser fault | 3 | fixed |
+| [A lost reply failed a job whose output was published, if ETags are no hashes](a-lost-reply-fails-a-published-output.md) | broken promise | 3 | fixed |
 | [A machine that woke after the job had ended left staged pieces in the bucket](a-machine-that-wakes-leaves-staged-pieces.md) | broken promise | 3 | fixed |
 | [In Zarr, a NaN among the missing values leaves the others unmasked](a-nan-among-missing-values-unmasks-the-others.md) | wrong answer | 3 | fixed |
 | [Under `blockwork node`, an append with nothing new computes the last one again](a-node-repeats-the-last-append.md) | lesser fault | 3 | fixed |
@@ -414,6 +427,7 @@ Of 1113 bugs, 1084 are fixed and 25 are open. For 4, no fix is possible.
 | [A small result cannot be written if Zarr is set to version 2](a-small-result-follows-zarrs-default-version.md) | broken promise | 3 | fixed |
 | [One stalled reply to the completion of an upload fails the job](a-stalled-completion-is-not-repeated.md) | broken promise | 3 | fixed |
 | [A stalled writer whose ledger was lost replaced the next run's output](a-stalled-writer-of-a-lost-ledger-replaces-the-output.md) | wrong answer | 3 | fixed |
+| [Zarr could not be written to a store that refuses If-Match on a PUT](a-store-without-if-match-on-a-put-is-refused.md) | broken promise | 3 | fixed |
 | [Where deletes have no conditions, `finish` cannot add its array a second time](a-tombstone-that-stays-blocks-an-added-array.md) | broken promise | 3 | fixed |
 | [On NFS, a writer puts back the output that it has replaced](a-writer-puts-back-what-it-has-replaced.md) | broken promise | 3 | fixed |
 | [An append hides a folder of Parquet that was uploaded](an-append-hides-an-uploaded-folder-of-parquet.md) | wrong answer | 3 | fixed |
@@ -445,6 +459,7 @@ Of 1113 bugs, 1084 are fixed and 25 are open. For 4, no fix is possible.
 | [A job with hundreds of outputs failed with "Permission denied"](many-outputs-run-out-of-descriptors.md) | broken promise | 3 | fixed |
 | [A variable that NetCDF stores under another name fails the job](netcdf-stores-a-variable-under-another-name.md) | broken promise | 3 | fixed |
 | [xarray reads fill values from a store in a bucket that was replaced after it was opened](open-store-in-a-bucket-turns-to-nan.md) | wrong answer | 3 | fixed |
+| [Parquet failed in a store that wants parts of one size](parquet-fails-in-a-store-that-wants-equal-parts.md) | broken promise | 3 | fixed |
 | [A copy that a server finishes two jobs late changes a store in a bucket](slow-copy-lands-on-a-later-store.md) | wrong answer | 3 | fixed |
 | [Some written numbers are still hidden or rounded by readers](some-written-numbers-are-hidden-or-rounded-by-readers.md) | wrong answer | 3 | fixed |
 | [A published output in stripes is not written again if its writer is resumed after the other machines](stripe-holders-leave-before-a-late-writer.md) | broken promise | 3 | fixed |
@@ -559,6 +574,7 @@ Of 1113 bugs, 1084 are fixed and 25 are open. For 4, no fix is possible.
 | [Machines with wiped stores passed an old output although a file had changed](wiped-stores-pass-a-stale-output.md) | wrong answer | 2 | fixed |
 | [A backup that was unpacked over a later start let a resume mix old and new](a-backup-unpacked-over-a-later-start-mixes-old-and-new.md) | wrong answer | 3 | fixed |
 | [What a script caches or exports about one launch refuses a resume](a-cached-or-exported-fact-of-one-launch-refuses-a-resume.md) | broken promise | 3 | fixed |
+| [A callback on a pool can swallow the refusal of a module that it imports](a-callback-can-swallow-the-refusal-of-an-import.md) | wrong answer | 3 | fixed |
 | [A callback failed if it wrote its environment as YAML](a-callback-cannot-dump-its-environment.md) | crash | 3 | fixed |
 | [A coordinate of text keeps a call from being closed](a-coordinate-of-text-keeps-a-call-from-being-closed.md) | broken promise | 3 | fixed |
 | [A machine takes its own copy for a change, if that was staged after another machine had started](a-copy-that-is-staged-late-is-taken-for-a-change.md) | broken promise | 3 | fixed |
@@ -629,6 +645,7 @@ Of 1113 bugs, 1084 are fixed and 25 are open. For 4, no fix is possible.
 | [A call on variables in the order of a set is not resumed](a-call-on-variables-in-the-order-of-a-set-is-not-resumed.md) | broken promise | 4 | fixed |
 | [A callback that names a delayed value of Dask fails its job](a-callback-that-names-a-delayed-value-fails.md) | crash | 4 | fixed |
 | [A declared file that changes under a job is not named](a-changed-declared-file-is-not-named.md) | broken promise | 4 | fixed |
+| [An import in a callback changes a module that a pool has already compared](a-late-import-changes-a-module-that-a-pool-has-compared.md) | wrong answer | 4 | fixed |
 | [A loop's variable that holds itself fails the job](a-loops-variable-that-holds-itself-fails-the-job.md) | crash | 4 | fixed |
 | [A machine of a dropped launch exits with 0](a-machine-of-a-dropped-launch-exits-with-0.md) | broken promise | 4 | fixed |
 | [A pool adds the cells of sliding windows in another order](a-pool-adds-sliding-windows-in-another-order.md) | wrong answer | 4 | fixed |
@@ -637,6 +654,7 @@ Of 1113 bugs, 1084 are fixed and 25 are open. For 4, no fix is possible.
 | [A pool read the new file, if a module held the old one open](a-pool-reads-a-replaced-file-that-a-module-holds.md) | wrong answer | 4 | fixed |
 | [A pool refuses a helper that Numba has compiled for a caller outside the job](a-pool-refuses-a-helper-that-was-compiled-for-another-caller.md) | broken promise | 4 | fixed |
 | [A resume takes an unchanged job of some loops for another](a-resume-takes-a-job-of-some-loops-for-another.md) | broken promise | 4 | fixed |
+| [The remedy for a changed module fails if two modules are involved](the-remedy-for-a-pools-modules-does-not-work.md) | lesser fault | 4 | fixed |
 | [A pool compiled a function anew whose returned constant had changed](a-pool-compiles-another-returned-constant.md) | wrong answer | 5 | fixed |
 
 ## A program is stopped and resumed as a whole, also under Slurm
@@ -731,6 +749,7 @@ Of 1113 bugs, 1084 are fixed and 25 are open. For 4, no fix is possible.
 | [On separate machines, a program could not be resumed once a finished job's input had been restored](a-finished-job-on-restored-input-strands-its-program.md) | lost data | 3 | fixed |
 | [A finished job waited for ever to hash an earlier output whose storage hung](a-finished-job-waits-for-ever-to-hash-an-earlier-output.md) | hang | 3 | fixed |
 | [A script hung for good if its leader stalled with a file locked](a-held-leader-keeps-its-lock-for-ever.md) | hang | 3 | fixed |
+| [A heterogeneous Slurm job used only its first component](a-heterogeneous-slurm-job-uses-one-component.md) | broken promise | 3 | fixed |
 | [A machine that resumes late calls an output gone that another has written again and renamed](a-late-machine-calls-a-renamed-output-gone.md) | broken promise | 3 | fixed |
 | [A machine that came late was refused if the `--jobs-dir` had been too full for a result](a-late-machine-takes-a-full-jobs-dir-for-a-new-one.md) | broken promise | 3 | fixed |
 | [A stalled leader was not held back if a thread had run its job](a-leader-whose-job-ran-on-a-thread-is-not-held-back.md) | broken promise | 3 | fixed |
@@ -803,6 +822,7 @@ Of 1113 bugs, 1084 are fixed and 25 are open. For 4, no fix is possible.
 | [After two calls on two threads, no signal stopped the script](two-calls-at-once-leave-the-script-deaf.md) | hang | 3 | fixed |
 | [Two machines that stalled in turn both finished a script's end](two-leaders-that-stall-in-turn-both-finish.md) | broken promise | 3 | fixed |
 | [After an upgrade, `blockwork node` waited for ever for a healthy ledger](upgraded-node-waits-for-ever-for-its-ledger.md) | hang | 3 | fixed |
+| [SLURM_EXACT and other variables of srun failed a job](variables-for-other-steps-fail-a-slurm-job.md) | broken promise | 3 | fixed |
 | [A finished append is taken for the same call further on](a-finished-append-is-taken-for-a-later-idle-one.md) | broken promise | 4 | fixed |
 | [A machine that is paused inside `compute(append_dim=)` quits, with false advice](a-machine-that-is-paused-inside-an-append-quits.md) | broken promise | 4 | fixed |
 | [A new machine is told to resume a store that holds no job](a-new-machine-is-told-to-resume-a-store-that-holds-no-job.md) | broken promise | 4 | fixed |
@@ -855,6 +875,7 @@ Of 1113 bugs, 1084 are fixed and 25 are open. For 4, no fix is possible.
 | [A job still says "paused" while it restores blocks from a machine on probation](a-job-says-paused-while-it-restores-from-a-machine-on-probation.md) | lesser fault | 4 | open |
 | [A machine that stays bad fails the job if all others need room to compute, and have none](a-machine-that-stays-bad-fails-a-job-whose-other-disks-stay-full.md) | broken promise | 4 | open |
 | [A job that slides on one machine with a slow disk does not end in time, in the simulator](a-sliding-job-on-one-slow-disk-does-not-end-in-time.md) | failed check | 4 | open |
+| [A stream of new machines puts off the redo of a job whose lasting copy is lost](new-machines-put-off-the-redo-of-a-lost-copy.md) | lesser fault | 4 | open |
 | [Over a slow link, the parts of Parquet are sent several times, and the job may fail](slow-parts-of-parquet-are-sent-several-times.md) | broken promise | 4 | open |
 | [A network that dropped large packets was never noticed](black-hole-between-replica-partners-is-never-noticed.md) | hang | 1 | fixed |
 | [A coordinator that could not write the ledger was never replaced](coordinator-that-cannot-write-the-ledger-is-never-replaced.md) | hang | 1 | fixed |
@@ -962,6 +983,7 @@ Of 1113 bugs, 1084 are fixed and 25 are open. For 4, no fix is possible.
 | [A commit that is replaced just before the job's end stays on the disk while the output is written](a-commit-that-is-replaced-just-before-the-end-stays.md) | failed check | 4 | fixed |
 | [An old commit stayed on the disk if the job ended during its upload](a-commit-whose-upload-the-end-cuts-short-stays.md) | failed check | 4 | fixed |
 | [A damaged register was taken for a ledger that does not answer](a-damaged-register-is-waited-for.md) | broken promise | 4 | fixed |
+| [The census said that it lacked memory, and advised less than it had](a-false-notice-about-memory.md) | wrong message | 4 | fixed |
 | [Sound machines were evicted for connections that a healed partition had broken](a-healed-partition-is-blamed-on-sound-machines.md) | broken promise | 4 | fixed |
 | [A job went back before its 20 s had passed, although a node had just reached the ledger](a-job-counts-as-deserted-although-a-node-has-taken-over.md) | broken promise | 4 | fixed |
 | [A job stood still, and said "running", if the only machine that may work had a full disk](a-job-stands-still-if-its-only-worker-has-no-room.md) | broken promise | 4 | fixed |
@@ -980,6 +1002,7 @@ Of 1113 bugs, 1084 are fixed and 25 are open. For 4, no fix is possible.
 | --- | --- | --- | --- |
 | [`groupby_bins` fails on a block of `apply` whose values all lie beyond the bins](groupby-bins-fails-on-a-block-beyond-the-bins.md) | broken promise | 3 | open |
 | [HDF5 crashes if a large NetCDF file with text is opened beside a lazy result](hdf5-crashes-if-a-file-with-text-is-opened-twice.md) | crash | 3 | open |
+| [A merged value that a loop carries at the end of a list keeps its first value](a-merge-that-is-carried-at-the-end-of-a-list-is-stale.md) | wrong answer | 4 | no fix is possible |
 | [`combine=operator.add` kept only the years that all blocks had](a-combining-function-drops-labels.md) | wrong answer | 1 | fixed |
 | [A step of Dask that was named `transpose` was left out](a-dask-step-named-transpose-is-skipped.md) | wrong answer | 1 | fixed |
 | [A death changes the last digits of sums over an array whose axes were moved](a-death-changes-the-bits-of-a-transposed-state.md) | wrong answer | 1 | fixed |
@@ -1010,6 +1033,7 @@ Of 1113 bugs, 1084 are fixed and 25 are open. For 4, no fix is possible.
 | [A long lazy formula takes several times `--memory`](a-long-formula-outgrows-the-memory.md) | crash | 2 | fixed |
 | [`apply` weighted the mean of a box by gaps outside it](a-mean-of-a-box-is-weighted-by-gaps-outside-it.md) | wrong answer | 2 | fixed |
 | [`apply` weighted the mean of some days by all the days of their block](a-mean-of-some-days-is-weighted-by-all-of-a-block.md) | wrong answer | 2 | fixed |
+| [A merged value that a tuple or a helper carries keeps its first value](a-merge-that-a-tuple-or-a-helper-carries-is-stale.md) | wrong answer | 2 | fixed |
 | [A merged value that a loop carries keeps its first value](a-merge-that-is-carried-around-a-loop-is-stale.md) | wrong answer | 2 | fixed |
 | [A block that gives NaN hides the maximum](a-nan-hides-the-maximum.md) | wrong answer | 2 | fixed |
 | [A file that the script had just written was refused as replaced](a-new-file-is-refused-as-replaced.md) | broken promise | 2 | fixed |
@@ -1063,9 +1087,11 @@ Of 1113 bugs, 1084 are fixed and 25 are open. For 4, no fix is possible.
 | [The library's calls join cells across a hole in 2-D coordinates](the-librarys-calls-join-cells-across-a-hole-in-2d-coordinates.md) | wrong answer | 2 | fixed |
 | [A reader that is not safe for threads ran on many, although the script had turned them off](the-scripts-scheduler-is-ignored.md) | wrong answer | 2 | fixed |
 | [`job.top` of an array in the state rounds integers beyond 2^53](top-of-a-state-rounds-large-integers.md) | wrong answer | 2 | fixed |
+| [The tracks of `bw.label` crossed gaps in dates that are text](tracks-of-labels-cross-gaps-in-dates-that-are-text.md) | wrong answer | 2 | fixed |
 | [A variable of netCDF4 or Zarr was matched to a field whose dates ran the other way](a-bare-variable-is-matched-against-the-order-of-dates.md) | wrong answer | 3 | fixed |
 | [A chunk that is larger than Dask says is cut](a-chunk-that-is-larger-than-dask-says-is-cut.md) | wrong answer | 3 | fixed |
 | [In C++, the library read freed memory if a callback returned a `const Array`](a-const-array-from-a-callback-dangles.md) | wrong answer | 3 | fixed |
+| [A copy of a merge's handle follows `update`](a-copy-of-a-merge-follows-its-update.md) | wrong answer | 3 | fixed |
 | [A script crashed or hung if it had dropped an open Dataset of netCDF4](a-dropped-netcdf-file-is-closed-on-another-thread.md) | crash | 3 | fixed |
 | [`apply` weighted a frequency by gaps that it counts, if the function masked the land again](a-frequency-with-masked-land-is-weighted-by-gaps.md) | wrong answer | 3 | fixed |
 | [A `bw.Job` that its own callbacks name is never freed](a-job-that-its-callbacks-name-is-never-freed.md) | lesser fault | 3 | fixed |
