@@ -242,7 +242,7 @@ def test_what_an_append_returns_may_be_used(jobs, request, path):
         request.getfixturevalue("s3")
     fail_here(loop(f"so_far = bw.compute(sst[:2] if day == 0 else sst[2:], {path!r}, append_dim='time', "
                    "exist_ok=True)", "bw.reduce(2 * so_far.copy(), 'sum') + bw.compute(so_far.max())"), "--dir", "job")
-    assert printed(jobs, ["resume", "job", "--unchanged"]) == "8\n24\n"
+    assert printed(jobs, ["resume", "job", "--unchanged", "--same-jobs"]) == "8\n24\n"
 
 
 @pytest.mark.parametrize("write, read", [("append(day)", CALL),

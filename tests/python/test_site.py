@@ -126,7 +126,7 @@ def test_the_jobs_of_a_guide_are_the_same_in_another_process(folder, page):
     (folder / "page.py").write_text((folder / "preamble.py").read_text() + "\n".join(blocks))
     run([sys.executable, "page.py", "--processes", "2", "--dir", "job"], folder)
     if (folder / "job/job.json").exists():
-        run([BLOCKWORK, "resume", "job", "--unchanged"], folder)
+        run([BLOCKWORK, "resume", "job", "--unchanged", *["--exist-ok"] * (page == "compute.md")], folder)
 
 
 class Page(html.parser.HTMLParser):

@@ -111,9 +111,9 @@ def test_a_finished_append_is_not_taken_for_the_same_call_further_on(jobs):
     (jobs.folder / "script.py").write_text("""if True:
         import os, sys, blockwork as bw, xarray as xr
         sst = xr.DataArray([1., 2], {"time": [0, 1]}, name="sst")
-        bw.compute(sst, "out.nc", append_dim="time")
+        bw.compute(sst, "out.nc", append_dim="time", exist_ok=True)
         total = bw.reduce(sst, "sum", output="total.nc")
-        bw.compute(sst, "out.nc", append_dim="time")
+        bw.compute(sst, "out.nc", append_dim="time", exist_ok=True)
         print(float(total)) if os.path.exists("mended") else sys.exit(1)
     """)
     ended(start_nodes(jobs), 1)
