@@ -1,5 +1,6 @@
 add_subdirectory(arguments)
 add_subdirectory(census)
+add_subdirectory(contours)
 add_subdirectory(drill)
 add_subdirectory(tracks)
 add_subdirectory(blockwork)

@@ -1,7 +1,7 @@
 option(BLOCKWORK_WITH_ETCD "Keep a job's ledger in etcd. Needs libcurl." ON)
 option(BLOCKWORK_WITH_S3 "Use object stores and web servers. Needs libcurl." ON)
 option(BLOCKWORK_WITH_NETCDF "Read and write NetCDF 4. Needs the NetCDF and HDF5 libraries." ON)
-option(BLOCKWORK_WITH_CENSUS "The commands census and synth." ON)
+option(BLOCKWORK_WITH_CENSUS "The commands census, contours and synth." ON)
 
 # Filters the list named `list` for a part such as ETCD. When the part is off, the files that match
 # `pattern` are left out, and without_etcd.cpp takes their place and refuses whatever needs them.

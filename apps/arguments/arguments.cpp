@@ -33,6 +33,14 @@ void parse(CLI::App& app, const std::vector<std::string>& words) {
   }
 }
 
+std::vector<std::string> long_names(CLI::App& app) {
+  app.set_help_flag();
+  std::vector<std::string> names;
+  for (const CLI::Option* option : app.get_options())
+    std::ranges::copy(option->get_lnames(), std::back_inserter(names));
+  return names;
+}
+
 CLI::Validator whole_number(std::uint64_t least, std::uint64_t most, std::uint64_t step) {
   const auto check = [=](std::string& text) {
     const std::optional number = number_in<std::uint64_t>(text);

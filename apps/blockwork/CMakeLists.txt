@@ -2,7 +2,7 @@ file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cpp)
 add_executable(blockwork_command ${sources})
 set_target_properties(blockwork_command PROPERTIES OUTPUT_NAME blockwork)
 target_link_libraries(blockwork_command
-  PRIVATE blockwork_census blockwork_drill blockwork_tracks blockwork_api blockwork_io blockwork_arguments)
+  PRIVATE blockwork_census blockwork_contours blockwork_drill blockwork_tracks blockwork_api blockwork_io blockwork_arguments)
 set_source_files_properties(main.cpp PROPERTIES COMPILE_DEFINITIONS VERSION="${PROJECT_VERSION}")
 search_for_libraries_in(blockwork_command $ORIGIN/../lib)
 install(TARGETS blockwork_command RUNTIME DESTINATION bin)

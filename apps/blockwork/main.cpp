@@ -6,6 +6,7 @@
 
 #include "census/census.hpp"
 #include "commands.hpp"
+#include "contours/atlas.hpp"
 #include "drill/drill.hpp"
 #include "runtime/system.hpp"
 #include "tracks/command.hpp"
@@ -17,6 +18,7 @@ constexpr const char* usage = R"(Usage: blockwork COMMAND ...   (each has --help
 
   census    find the eddies in NetCDF files of currents
   tracks    sort a catalog of eddies into trajectories
+  contours  make an atlas of eddies from closed contours of the sea's height
   synth     write a made-up field of currents
   drill     a self-checking load, to prove and measure a cluster
   status    how a job is going
@@ -46,6 +48,7 @@ int dispatch(int argc, char** argv) {
   const std::map<std::string, std::function<int(const command::Words&)>> commands = {
       {"census", [&](auto&) { return run_job(argc, argv, census::main); }},
       {"tracks", [&](auto&) { return run_job(argc, argv, tracks::main); }},
+      {"contours", [&](auto&) { return run_job(argc, argv, contours::main); }},
       {"drill", [&](auto&) { return run_job(argc, argv, drill::main); }},
       {"synth", census::synth_main},
       {"status", command::status},

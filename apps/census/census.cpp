@@ -17,6 +17,7 @@
 #include "census/input/input.hpp"
 #include "census/input/measured.hpp"
 #include "census/input/synthetic.hpp"
+#include "census/input_options.hpp"
 #include "census/output/catalog_table.hpp"
 #include "census/output/links_table.hpp"
 #include "census/output/map.hpp"
@@ -61,53 +62,6 @@ void add_seed(CLI::App& app, std::uint64_t& seed) {
   app.add_option("--seed", seed, "of the made-up ocean")
       ->capture_default_str()
       ->transform(whole_number(0, UINT64_MAX));
-}
-
-// Adds the options of docs/spec/grids.md.
-void add_input_options(CLI::App& app, bw::ModelOptions& input) {
-  app.add_option("--u", input.u,
-                 "the velocity along x; found by its name or its standard_name if left out");
-  app.add_option("--v", input.v, "the velocity along y");
-  app.add_option("--ssh", input.ssh,
-                 "a sea-surface height, whose geostrophic flow replaces u and v");
-  CLI::Option* x = app.add_option("--x", input.x, "the cells' longitudes or x; found if left out");
-  CLI::Option* y = app.add_option("--y", input.y, "the cells' latitudes or y");
-  x->needs(y);
-  y->needs(x);
-  const auto add_choice = [&]<class T>(const char* name, std::optional<T>& value,
-                                       const std::map<std::string, T>& choices, const char* help) {
-    const auto choose = [&value, choices](const std::string& word) { value = choices.at(word); };
-    app.add_option_function<std::string>(name, choose, help)->check(CLI::IsMember(choices));
-  };
-  using enum bw::Stagger;
-  add_choice("--stagger", input.stagger, {{"none", none}, {"after", after}, {"before", before}},
-             "u and v lie at their cell, or on the faces after or before it; found if left out");
-  add_choice("--components", input.components,
-             {{"grid", Orientation::grid},
-              {"east", Orientation::east},
-              {"falling-rows", Orientation::falling_rows},
-              {"falling-columns", Orientation::falling_columns}},
-             "u and v point along the grid, or east and north, or one of them against the grid; "
-             "found if left out");
-  add_choice("--leading", input.leading,
-             {{"time", bw::LeadingAxis::time}, {"depth", bw::LeadingAxis::depth}},
-             "what an axis beside y and x counts, if the files do not say");
-  app.add_option("--units", input.units, "those of u and v or the height, in place of their own");
-  app.add_option("--mask", input.mask, "a variable that is missing or 0 on land");
-  // ModelOptions and JoinOptions say why these are off, and when to give them.
-  app.add_flag("--zero-is-land", input.zero_is_land, "a cell where u and v are zero is land");
-  app.add_flag(
-      "--land-is-marked", input.land_is_marked,
-      "all land is missing or masked, so patches of one value are water, as are values past 500");
-  app.add_flag("--measure-by-index", input.measure_by_index,
-               "a measured value counts for the cell that has its indices, wherever it lies");
-  app.add_flag("--ignore-dates", input.ignore_dates,
-               "take the snapshots as given, although their dates fall, repeat or differ");
-  app.add_flag("--ignore-valid-range", input.ignore_valid_range,
-               "use the values outside a variable's valid_range, as xarray does");
-  app.add_flag("--apply-valid-range", input.apply_valid_range,
-               "take those values as missing, as netCDF4 does")
-      ->excludes("--ignore-valid-range");
 }
 
 struct Request {
@@ -380,12 +334,8 @@ std::unique_ptr<Census> Census::declare(const Call& call, const bw::RunOptions& 
 std::vector<std::string> Census::option_names() {
   Request request;
   CLI::App app;
-  app.set_help_flag();
   request.describe(app);
-  std::vector<std::string> names;
-  for (const CLI::Option* option : app.get_options())
-    std::ranges::copy(option->get_lnames(), std::back_inserter(names));
-  return names;
+  return arguments::long_names(app);
 }
 
 int main(bw::RunOptions options) {

@@ -18,6 +18,12 @@ struct RaggedLayout {
     std::string dimension;
     std::vector<Column> columns;  // without any, the file lacks this dimension
   };
+  // Variables that have `count` values in each row, along a second dimension. In a row, their
+  // values follow those of the other columns, one variable after another.
+  struct Samples {
+    Table table;
+    std::int64_t count = 0;
+  };
   // Given all records of one key, in the order in which they were emitted, it appends any number of
   // rows to `rows`, and one to `groups`. It leaves the key out by appending nothing. `number`
   // counts the groups before this one. It runs in the writer, for rising keys, and must be
@@ -28,6 +34,7 @@ struct RaggedLayout {
   Attributes attributes;
   Table rows;
   Table groups;
+  Samples samples{};
   std::size_t record_words = 1;
   std::size_t key_word = 0;
   std::int64_t expected_rows = 0;  // keeps the chunks of a small file small

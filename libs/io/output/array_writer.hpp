@@ -24,7 +24,7 @@ struct ArrayDescription {
 struct DatasetDescription {
   Attributes attributes;
   std::vector<ArrayDescription> arrays;
-  // Each array has one dimension, whose length is known only at the end.
+  // The length of each array's first dimension is known only at the end. No chunk divides another.
   bool is_table = false;
 };
 

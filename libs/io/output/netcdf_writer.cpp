@@ -104,8 +104,8 @@ class Layout {
   int define(const ArrayDescription& array, bool is_table) {
     std::vector<int> axes;
     for (std::size_t axis = 0; axis < array.dimensions.size(); ++axis) {
-      axes.push_back(
-          dimension(array.dimensions[axis], is_table ? NC_UNLIMITED : array.shape[axis]));
+      axes.push_back(dimension(array.dimensions[axis],
+                               is_table && axis == 0 ? NC_UNLIMITED : array.shape[axis]));
     }
     if (array.type.kind == Kind::bytes) {  // as xarray stores them
       axes.push_back(dimension("string" + std::to_string(array.type.bytes), array.type.bytes));
@@ -234,7 +234,7 @@ class NetcdfWriter final : public ArrayWriter {
       reserve(encoded.size());
       if (description_.is_table && lengths_[array] < first[0] + chunk[0]) {
         lengths_[array] = first[0] + chunk[0];
-        checked(H5Dset_extent(arrays_[array], &lengths_[array]));
+        set_length(array, lengths_[array]);
       }
       checked(H5Dwrite_chunk(arrays_[array], H5P_DEFAULT, 0, first.data(), encoded.size(),
                              encoded.data()));
@@ -294,6 +294,13 @@ class NetcdfWriter final : public ArrayWriter {
     }
   }
 
+  void set_length(std::size_t array, hsize_t rows) {
+    const Shape& shape = description_.arrays[array].shape;
+    std::vector<hsize_t> extent(shape.begin(), shape.end());
+    extent.at(0) = rows;
+    checked(H5Dset_extent(arrays_[array], extent.data()));
+  }
+
   // HDF5 rewrites each column's last chunk, so those are checked now, and then forgotten.
   void shorten_to(hsize_t rows) {
     std::vector<hsize_t> lengths;
@@ -305,9 +312,7 @@ class NetcdfWriter final : public ArrayWriter {
     });
     open_and_check(last);
     chunks_.erase(last.begin(), last.end());
-    for (std::size_t i = 0; i < arrays_.size(); ++i) {
-      checked(H5Dset_extent(arrays_[i], &lengths[i]));
-    }
+    for (std::size_t i = 0; i < arrays_.size(); ++i) set_length(i, lengths[i]);
     close_or_fail();
   }
 
