@@ -12,7 +12,7 @@ namespace contours {
 namespace {
 
 constexpr int tile_distances = 4;
-constexpr int tile_columns = 16;
+constexpr int tile_columns = HighPass::Tile::columns;
 constexpr int table_steps = 1 << 14;
 // Weights of both signs can cancel around a lake. A height beyond this has no meaning.
 constexpr double max_height_m = 1e6;
@@ -23,16 +23,21 @@ double haversine(double degrees) {
 }
 
 // `out` gets a row of `stride` sums for each distance.
-BW_KERNEL void sum_rows(const double* cells, std::int64_t stride, const double* weights,
-                        std::int64_t rows, double* __restrict out) {
-  for (std::int64_t first = 0; first < stride; first += tile_columns) {
-    std::array<std::array<double, tile_columns>, tile_distances> sums{};
-    for (std::int64_t row = 0; row < rows; ++row) {
+BW_KERNEL void sum_rows(const HighPass::Tile* strip, std::int64_t strip_rows, std::int64_t stride,
+                        std::span<const double> weights, double* __restrict out) {
+  const std::int64_t rows = std::ssize(weights) / tile_distances;
+  for (std::int64_t first = 0; first < stride; first += tile_columns, strip += strip_rows) {
+    std::array<std::array<double, tile_columns>, tile_distances> sums;
+    for (int d = 0; d < tile_distances; ++d) {
+#pragma GCC unroll 1
+      for (int i = 0; i < tile_columns; ++i) sums[d][i] = weights[d] * strip->cells[i];
+    }
+    for (std::int64_t row = 1; row < rows; ++row) {
 #pragma GCC unroll 4
       for (int d = 0; d < tile_distances; ++d) {
 #pragma GCC unroll 1
         for (int i = 0; i < tile_columns; ++i)
-          sums[d][i] += weights[row * tile_distances + d] * cells[row * stride + first + i];
+          sums[d][i] += weights[row * tile_distances + d] * strip[row].cells[i];
       }
     }
     for (int d = 0; d < tile_distances; ++d) std::ranges::copy(sums[d], out + d * stride + first);
@@ -48,10 +53,10 @@ BW_KERNEL void add(const double* terms, int count, double* __restrict sums) {
 HighPass::HighPass(const Lattice& lattice, const Settings& settings)
     : lattice_(lattice),
       stride_((lattice.columns + tile_columns - 1) / tile_columns * tile_columns),
-      heights_(static_cast<std::size_t>(lattice.rows) * stride_),
+      heights_(static_cast<std::size_t>(lattice.rows) * stride_ / tile_columns),
       sums_by_distance_(static_cast<std::size_t>(tile_distances) * stride_),
       sea_(heights_.size()),
-      weight_sums_(heights_.size()) {
+      weight_sums_(heights_.size() * tile_columns) {
   using std::numbers::pi;
   const double wavelength_m = 1000 * settings.wavelength_km;
   const double reach_degrees = settings.filter_order * wavelength_m / metres_per_degree;
@@ -115,13 +120,12 @@ std::vector<HighPass::Weights> HighPass::weights_for(int row) const {
   return all;
 }
 
-void HighPass::convolve(const std::vector<Weights>& all, const std::vector<double>& cells,
+void HighPass::convolve(const std::vector<Weights>& all, const std::vector<Tile>& tiles,
                         double* out) {
   const int columns = lattice_.columns;
   std::fill_n(out, columns, 0.0);
   for (const auto& [first, first_row, values] : all) {
-    sum_rows(&cells[std::int64_t{first_row} * stride_], stride_, values.data(),
-             std::ssize(values) / tile_distances, sums_by_distance_.data());
+    sum_rows(&tiles[first_row], lattice_.rows, stride_, values, sums_by_distance_.data());
     for (int d = first; d < std::min(first + tile_distances, columns); ++d) {
       const double* const sums = &sums_by_distance_[std::int64_t{d - first} * stride_];
       add(sums + d, columns - d, out);
@@ -141,10 +145,11 @@ void HighPass::apply(Plane& height) {
     for (int i = 0; i < lattice_.columns; ++i) {
       const double value = height.row(row)[i];
       const bool is_sea = !std::isnan(value);
-      const std::int64_t at = std::int64_t{row} * stride_ + i;
-      heights_[at] = is_sea ? value : 0;
-      has_changed |= is_sea != (sea_[at] != 0);
-      sea_[at] = is_sea ? 1 : 0;
+      const std::int64_t tile = std::int64_t{i / tile_columns} * lattice_.rows + row;
+      heights_[tile].cells[i % tile_columns] = is_sea ? value : 0;
+      double& sea = sea_[tile].cells[i % tile_columns];
+      has_changed |= is_sea != (sea != 0);
+      sea = is_sea ? 1 : 0;
       any_sea |= is_sea;
     }
     has_sea[row] = any_sea;

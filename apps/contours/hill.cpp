@@ -10,6 +10,7 @@ namespace {
 constexpr std::int32_t unnumbered = -1;
 // East, north, west and south: each is a left turn from the one before.
 constexpr std::array<Cell, 4> directions{{{0, 1}, {1, 0}, {0, -1}, {-1, 0}}};
+constexpr int south = 3;
 
 Cell operator+(Cell cell, Cell step) { return {cell.row + step.row, cell.column + step.column}; }
 
@@ -158,11 +159,18 @@ std::int64_t Hill::trace(std::int64_t level, Ring& ring) const {
   std::int64_t enclosed = 0;
   Cell cell = first;
   int outward = 0;
+  // The ring is to begin south of the first cell in its westernmost column.
+  std::int64_t start = 0;
+  std::int64_t start_order = INT64_MAX;
   double inside = at(cell);
   double outside = at(cell + directions[outward]);
   do {
     const Cell out = directions[outward];
     const double share = (inside - height) / (inside - outside);
+    const std::int64_t order =
+        outward == south ? std::int64_t{cell.column} * lattice_.rows + cell.row : INT64_MAX;
+    start = order < start_order ? std::ssize(ring.x) : start;
+    start_order = std::min(start_order, order);
     ring.x.push_back(cell.column + share * out.column);
     ring.y.push_back(cell.row + share * out.row);
     enclosed += out.column * cell.column + (outward == 0 ? 1 : 0);
@@ -183,9 +191,6 @@ std::int64_t Hill::trace(std::int64_t level, Ring& ring) const {
       outward = (outward + 1) & 3;
     }
   } while (outward != 0 || cell.row != first.row || cell.column != first.column);
-  // The ring begins at its easternmost vertex, so that it does not depend on the order of
-  // gathering.
-  const auto start = std::ranges::max_element(ring.x) - ring.x.begin();
   for (std::vector<double>* values : {&ring.x, &ring.y})
     std::ranges::rotate(*values, values->begin() + start);
   return enclosed;

@@ -5,74 +5,60 @@
 #include "contours/overlap.hpp"
 
 #include <algorithm>
+#include <blockwork/kernel.hpp>
 #include <cmath>
+#include <numeric>
+#include <string>
 
 namespace contours {
 namespace {
 
-struct Side {
-  double west = 0;
-  double east = 0;
-  double y_at_west = 0;
-  double slope = 0;
-  double sign = 0;  // 1 if it bounds an anticlockwise polygon from above, and else -1
-};
+using Sides = Polygons::Sides;
 
-struct Polygon {
-  double west = 0;
-  double east = 0;
-  double south = 0;
-  double north = 0;
-  double area = 0;
-  std::span<const Side> sides;
-  std::int32_t index = 0;
-};
-
-// They are sorted from south to north, and refer to `sides`.
-std::vector<Polygon> polygons_of(const Outlines& outlines, std::vector<Side>& sides) {
-  std::vector<Polygon> all;
-  const std::size_t points = outlines.points;
-  sides.reserve(outlines.values.size() / 2);
-  for (std::span rest(outlines.values); !rest.empty(); rest = rest.subspan(2 * points)) {
-    const auto x = rest.first(points);
-    const auto y = rest.subspan(points, points);
-    const std::size_t first = sides.size();
-    double area = 0;
-    for (std::size_t i = 0; i + 1 < points; ++i) {
-      if (x[i] == x[i + 1]) continue;
-      const double run = double{x[i + 1]} - x[i];
-      const auto [west, east] = run > 0 ? std::pair(i, i + 1) : std::pair(i + 1, i);
-      sides.push_back(
-          {x[west], x[east], y[west], (double{y[i + 1]} - y[i]) / run, run > 0 ? -1.0 : 1.0});
-      area -= run * (double{y[i]} + y[i + 1]) / 2;
-    }
-    all.push_back({std::ranges::min(x), std::ranges::max(x), std::ranges::min(y),
-                   std::ranges::max(y), area, std::span(sides).subspan(first),
-                   static_cast<std::int32_t>(all.size())});
-  }
-  std::ranges::sort(all, {}, &Polygon::south);
-  return all;
-}
+constexpr double rounding_share = 1e-9;  // The terms of two that are apart cancel only this well.
 
 // The signs of a polygon's trapezoids cancel at each x. So of min(a, b) = (a + b - |a - b|) / 2,
 // only the last term is left in the sum.
-double shared_area(const Polygon& one, const Polygon& other, double other_shift) {
-  double sum = 0;
-  for (const Side& a : one.sides) {
-    for (const Side& b : other.sides) {
-      const double b_west = b.west + other_shift;
-      const double west = std::max(a.west, b_west);
-      const double width = std::min(a.east, b.east + other_shift) - west;
-      if (width <= 0) continue;
-      const double left =
-          (a.y_at_west + a.slope * (west - a.west)) - (b.y_at_west + b.slope * (west - b_west));
-      const double right = left + (a.slope - b.slope) * width;
-      const double both = std::abs(left) + std::abs(right);
-      sum -= a.sign * b.sign * width *
-             (left * right >= 0 ? both : (left * left + right * right) / both);
+BW_KERNEL double shared_area(std::span<const Sides> one, double shift,
+                             std::span<const Sides> other) {
+  Sides::Values sums{};
+  for (const Sides& a : one) {
+    for (std::size_t i = 0; i < Sides::count && a.sign[i] != 0; ++i) {
+      const double a_west = a.west[i] + shift;
+      const double a_east = a.east[i] + shift;
+      for (const Sides& b : other) {
+#pragma GCC unroll 1
+        for (std::size_t k = 0; k < Sides::count; ++k) {
+          const double west = a_west > b.west[k] ? a_west : b.west[k];
+          const double width = (a_east < b.east[k] ? a_east : b.east[k]) - west;
+          const double left = (a.y_at_west[i] + a.slope[i] * (west - a_west)) -
+                              (b.y_at_west[k] + b.slope[k] * (west - b.west[k]));
+          const double right = left + (a.slope[i] - b.slope[k]) * width;
+          const double both = std::abs(left) + std::abs(right);
+          const double crossing = (left * left + right * right) / both;
+          const double term = a.sign[i] * b.sign[k] * width * (left * right >= 0 ? both : crossing);
+          sums[k] -= width > 0 ? term : 0;
+        }
+      }
     }
   }
-  return sum / 4;
+  return std::accumulate(sums.begin(), sums.end(), 0.0) / 4;
+}
+
+// The whole turns that bring a longitude near another.
+float turns_toward(float longitude, float other) {
+  const float apart = other - longitude;
+  return apart > 180 ? 360.0F : apart < -180 ? -360.0F : 0.0F;
+}
+
+// Marks the ranges of longitudes that meet the given one.
+BW_KERNEL void mark_meeting(float west, float east, const float* wests, const float* easts,
+                            std::span<char> marks) {
+  char* __restrict const out = marks.data();
+  for (std::size_t i = 0; i < marks.size(); ++i) {
+    const float shift = turns_toward(west, wests[i]);
+    out[i] = static_cast<char>((wests[i] <= east + shift) & (easts[i] >= west + shift));
+  }
 }
 
 }  // namespace
@@ -86,25 +72,67 @@ Outlines Outlines::of(const Eddies& eddies) {
   return outlines;
 }
 
-void find_overlaps(const Outlines& earlier, const Outlines& later, std::int32_t snapshots_apart,
-                   double min_share, std::vector<Overlap>& overlaps) {
-  std::vector<Side> earlier_sides;
-  std::vector<Side> later_sides;
-  const std::vector<Polygon> olds = polygons_of(earlier, earlier_sides);
-  auto next = olds.begin();
-  std::vector<Polygon> near;  // a sweep from south to north keeps here those that it has reached
-  for (const Polygon& one : polygons_of(later, later_sides)) {
-    for (; next != olds.end() && next->south < one.north; ++next) near.push_back(*next);
-    std::erase_if(near, [&](const Polygon& old) { return old.north <= one.south; });
-    for (const Polygon& old : near) {
-      const double apart = one.west - old.west;
-      const double shift = apart > 180 ? 360 : apart < -180 ? -360 : 0;
-      if (old.west + shift >= one.east || old.east + shift <= one.west || old.south >= one.north)
-        continue;
-      const double shared = shared_area(one, old, shift);
-      const double share = shared / (one.area + old.area - shared);
-      if (share > min_share)
-        overlaps.push_back({old.index, one.index, snapshots_apart, static_cast<float>(share)});
+Polygons::Polygons(const Outlines& outlines)
+    : groups_((outlines.points - 1 + Sides::count - 1) / Sides::count) {
+  const std::size_t points = outlines.points;
+  const auto half = [&](std::size_t index) {
+    return std::span(outlines.values).subspan(index * points, points);
+  };
+  std::vector<std::pair<float, std::size_t>> order(outlines.values.size() / (2 * points));
+  for (std::size_t i = 0; i < order.size(); ++i) order[i] = {std::ranges::min(half(2 * i + 1)), i};
+  std::ranges::sort(order);
+  sides_.reserve(order.size() * groups_);
+  for (const auto& [south, index] : order) {
+    indices_.push_back(static_cast<std::int32_t>(index));
+    add(half(2 * index), half(2 * index + 1));
+  }
+}
+
+void Polygons::add(std::span<const float> x, std::span<const float> y) {
+  west_.push_back(std::ranges::min(x));
+  east_.push_back(std::ranges::max(x));
+  south_.push_back(std::ranges::min(y));
+  north_.push_back(std::ranges::max(y));
+  greatest_height_ = std::max(greatest_height_, north_.back() - south_.back());
+  double& area = areas_.emplace_back();
+  const std::size_t first = sides_.size();
+  sides_.resize(first + groups_);
+  for (std::size_t i = 0, used = 0; i + 1 < x.size(); ++i) {
+    if (x[i] == x[i + 1]) continue;
+    const double run = double{x[i + 1]} - x[i];
+    const std::size_t west = run > 0 ? i : i + 1;
+    Sides& sides = sides_[first + used / Sides::count];
+    const std::size_t k = used++ % Sides::count;
+    sides.west[k] = x[west];
+    sides.east[k] = std::max(x[i], x[i + 1]);
+    sides.y_at_west[k] = y[west];
+    sides.slope[k] = (double{y[i + 1]} - y[i]) / run;
+    sides.sign[k] = run > 0 ? -1 : 1;
+    area -= run * (double{y[i]} + y[i + 1]) / 2;
+  }
+}
+
+void Polygons::find_overlaps(const Polygons& earlier, std::int32_t snapshots_apart,
+                             double min_share, std::vector<Overlap>& overlaps) const {
+  std::string marks;
+  for (std::size_t i = 0; i < indices_.size(); ++i) {
+    const auto place_of = [&](float south) -> std::size_t {
+      return std::ranges::lower_bound(earlier.south_, south) - earlier.south_.begin();
+    };
+    const std::size_t first = place_of(south_[i] - earlier.greatest_height_);
+    marks.resize(place_of(north_[i]) - first);
+    mark_meeting(west_[i], east_[i], earlier.west_.data() + first, earlier.east_.data() + first,
+                 marks);
+    for (std::size_t at = marks.find('\1'); at != std::string::npos;
+         at = marks.find('\1', at + 1)) {
+      const std::size_t k = first + at;
+      if (earlier.north_[k] <= south_[i]) continue;
+      const double shared =
+          shared_area(sides_of(i), turns_toward(west_[i], earlier.west_[k]), earlier.sides_of(k));
+      const double share = shared / (areas_[i] + earlier.areas_[k] - shared);
+      if (share > std::max(min_share, rounding_share))
+        overlaps.push_back(
+            {earlier.indices_[k], indices_[i], snapshots_apart, static_cast<float>(share)});
     }
   }
 }

@@ -2,9 +2,8 @@
 // depend on how the work is divided. With tracks, a window is long enough that every eddy which one
 // of its own may be linked to lies in it or in the window before.
 
-#include <fmt/format.h>
-
 #include <blockwork/sliding.hpp>
+#include <deque>
 
 #include "contours/atlas.hpp"
 #include "contours/atlas_file.hpp"
@@ -139,23 +138,36 @@ class Plan final : public Atlas {
       auto snapshot = bw::from_bytes<Snapshot>(kept[t - first]);
       window.own.survey.add(snapshot.survey);
       for (const int polarity : {0, 1}) {
-        const std::int64_t count = snapshot.sightings[polarity].eddies.count();
-        window.own.eddy_count += count;
+        window.own.eddy_count += snapshot.sightings[polarity].eddies.count();
         window.sightings[polarity].push_back(std::move(snapshot.sightings[polarity]));
-        if (!has_tracks_) continue;
-        Candidates candidates{static_cast<std::int32_t>(count),
-                              t > 0 && clock_.ticks[t] == clock_.ticks[t - 1] + 1 ? 1 : 0};
-        for (std::int64_t s = t - 1;
-             s >= 0 && clock_.ticks[t] - clock_.ticks[s] <= settings_.gap + 1; --s) {
-          const Seam& old = s >= first ? seam[s - first] : earlier[s - first + window_snapshots_];
-          find_overlaps(old[polarity], seam[t - first][polarity], static_cast<std::int32_t>(t - s),
-                        settings_.min_overlap_percent / 100, candidates.overlaps);
-        }
-        sort_best_first(candidates.overlaps);
-        window.own.waiting[polarity].push_back(std::move(candidates));
+      }
+    }
+    if (!has_tracks_) return window;
+    for (const int polarity : {0, 1}) {
+      std::deque<Polygons> recent;  // The latest is first.
+      for (const Seam& one : earlier.last(std::min<std::size_t>(earlier.size(), settings_.gap + 1)))
+        recent.emplace_front(one[polarity]);
+      for (const Sighting& now : window.sightings[polarity]) {
+        recent.emplace_front(seam[now.snapshot - first][polarity]);
+        window.own.waiting[polarity].push_back(candidates_of(now, recent));
+        if (std::ssize(recent) > settings_.gap + 1) recent.pop_back();
       }
     }
     return window;
+  }
+
+  Candidates candidates_of(const Sighting& now, const std::deque<Polygons>& recent) const {
+    Candidates found{static_cast<std::int32_t>(now.eddies.count())};
+    for (std::int32_t back = 1; back < std::ssize(recent); ++back) {
+      const std::int64_t missed =
+          clock_.ticks[now.snapshot] - clock_.ticks[now.snapshot - back] - 1;
+      if (missed > settings_.gap) break;
+      if (missed == 0) found.adjacent = 1;
+      recent[0].find_overlaps(recent[back], back, settings_.min_overlap_percent / 100,
+                              found.overlaps);
+    }
+    sort_best_first(found.overlaps);
+    return found;
   }
 
   void add(Progress& earlier, const Progress& later) const {

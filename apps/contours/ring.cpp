@@ -94,16 +94,29 @@ const Ring& RingGeometry::resampled(const Ring& ring, int factor) {
   const std::size_t count = factor * (sides + 1) - 1;
   const double spacing =
       sum_of(sides, [&](std::size_t i) { return lengths_[i]; }) / static_cast<double>(count);
-  resampled_.resize(count);
-  double side_begins = 0;
-  for (std::size_t i = 0, side = 0; i < count; ++i) {
-    const double along = static_cast<double>(i) * spacing;
-    while (side + 1 < sides && side_begins + lengths_[side] < along)
-      side_begins += lengths_[side++];
+  // Each side notes the first point on it. Searching for a point's side would mispredict branches.
+  first_of_side_.assign(count + 1, 0);
+  lines_.resize(sides);
+  const double points_per_degree = spacing > 0 ? 1 / spacing : 0;
+  double begins = 0;  // in spacings
+  for (std::size_t side = 0; side < sides; ++side) {
     const std::size_t next = side + 1 == sides ? 0 : side + 1;
-    const double share = lengths_[side] > 0 ? (along - side_begins) / lengths_[side] : 0;
-    resampled_.x[i] = ring.x[side] + share * (ring.x[next] - ring.x[side]);
-    resampled_.y[i] = ring.y[side] + share * (ring.y[next] - ring.y[side]);
+    const double points = lengths_[side] * points_per_degree;
+    const double share = points > 0 ? 1 / points : 0;
+    lines_[side] = {begins, ring.x[side], ring.y[side], (ring.x[next] - ring.x[side]) * share,
+                    (ring.y[next] - ring.y[side]) * share};
+    first_of_side_[std::min<std::size_t>(static_cast<std::int64_t>(begins) + 1, count)] =
+        static_cast<std::int32_t>(side);
+    begins += points;
+  }
+  resampled_.resize(count);
+  std::int32_t side = 0;
+  for (std::int64_t i = 0; i < std::ssize(resampled_.x); ++i) {
+    side = std::max(side, first_of_side_[i]);
+    const Line& line = lines_[side];
+    const double along = static_cast<double>(i) - line.begins;
+    resampled_.x[i] = line.x + along * line.x_per_point;
+    resampled_.y[i] = line.y + along * line.y_per_point;
   }
   return resampled_;
 }

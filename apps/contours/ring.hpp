@@ -40,8 +40,19 @@ class RingGeometry {
   Shape shape_of(const Ring& ring);
 
  private:
+  // A side, which begins this many points along the ring.
+  struct Line {
+    double begins = 0;
+    double x = 0;
+    double y = 0;
+    double x_per_point = 0;
+    double y_per_point = 0;
+  };
+
   Lattice lattice_;
   std::vector<double> lengths_;
+  std::vector<Line> lines_;
+  std::vector<std::int32_t> first_of_side_;  // for each point: the side that it begins, or 0
   Ring resampled_;
   Ring projected_;
 };

@@ -7,6 +7,7 @@ import ssl as _ssl  # noqa: F401
 from ._plans._block import Answer, Block, Merged, PlanContext, Outbox, RoutedOutbox
 from ._eddies._census import census
 from ._eddies._labels import open_labels
+from ._eddies._contours import contours
 from ._eddies._tracks import tracks
 from ._reading._datasets import Dataset, Variable, open
 from ._reading._openings import open_dataset
@@ -33,7 +34,7 @@ from ._calls._statistics import histogram, quantile, reduce, top
 
 __all__ = [
     "Answer", "BadInput", "Block", "Grid", "Job", "JobFailed", "Links", "Merged", "PlanContext", "Outbox",
-    "RoutedOutbox", "Result", "Table", "Windows", "arguments", "census", "open_labels", "tracks",
+    "RoutedOutbox", "Result", "Table", "Windows", "arguments", "census", "contours", "open_labels", "tracks",
     "CurvilinearGrid", "ModelGrid", "faces_to_cells",
     "Pool", "connect", "write_by_rename",
     "Dataset", "Variable", "open", "open_dataset",

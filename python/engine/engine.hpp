@@ -58,6 +58,7 @@ void bind_launch(nb::module_& module, nb::class_<Job>& job);
 void bind_sliding(nb::class_<Job>& job);
 void bind_statistics(nb::module_& module);
 void bind_supplied_files(nb::module_& module);
+void bind_contours(nb::module_& module);
 void bind_tracks(nb::module_& module);
 void swap_ghosts(Job& job, Callback arrays_of, bw::Neighbors neighbors);
 

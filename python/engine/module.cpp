@@ -83,6 +83,7 @@ NB_MODULE(_engine, module) {
   engine::bind_label_links(module);
   engine::bind_supplied_files(module);
   engine::bind_census(module);
+  engine::bind_contours(module);
   engine::bind_tracks(module);
   engine::bind_particles(module);
   engine::bind_persistence(module);

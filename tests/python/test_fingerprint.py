@@ -621,10 +621,11 @@ ARGUMENTS = {
     bw.top: dict(CALL, k=ONE_OR_TWO),
 }
 # These change no answer; or they start no job; or it is the census, whose cases are in test_census_in_process.py.
-# Those of a job's name are in test_skipped_jobs.py, and `update` has a test of its own below.
+# Those of `contours` are in test_contours.py, those of a job's name in test_skipped_jobs.py, and `update` has a test of
+# its own below.
 WITHOUT_STEPS = {"block_memory", "leave_out_of_fingerprint", "like", "name_steps", "placement_hints", "record_settings",
                  "run", "self_contained", "slide", "arguments", "census", "connect", "faces_to_cells", "open",
-                 "open_dataset", "open_labels", "name", "may_differ", "write_by_rename", "update"}
+                 "open_dataset", "open_labels", "name", "may_differ", "write_by_rename", "update", "contours"}
 
 
 def test_every_argument_of_every_step_has_a_case():

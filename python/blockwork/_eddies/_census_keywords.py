@@ -4,7 +4,7 @@ import contextlib
 import functools
 import os
 import re
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterator, Mapping, Sequence
 from typing import Any
 
 import numpy as np
@@ -41,9 +41,14 @@ def split(keywords: Mapping[str, Any]) -> tuple[dict[str, Any], dict[str, Any]]:
                                                                                  (str, os.PathLike))}
     if isinstance(own.get("measure"), str):
         own["measure"] = [own["measure"]]
-    if isinstance(own.get("select"), Mapping):
-        own["select"] = ",".join(f"{axis}={_range_text(axis, ends)}" for axis, ends in own["select"].items()) or None
-    return own | cutoffs(own), others
+    return own | selection(own) | cutoffs(own), others
+
+
+def selection(options: Mapping[str, Any]) -> dict[str, str | None]:
+    """`select` as the command takes it, if it was given as a mapping."""
+    if not isinstance(ranges := options.get("select"), Mapping):
+        return {}
+    return {"select": ",".join(f"{axis}={_range_text(axis, ends)}" for axis, ends in ranges.items()) or None}
 
 
 def take_stated_units(own: dict[str, Any]) -> dict[str, str]:
@@ -76,8 +81,9 @@ def cutoffs(options: Mapping[str, Any]) -> dict[str, list[Any]]:
     return {name: list(values)} if values is not None and np.ndim(values) == 1 else {}
 
 
-def with_keywords(message: str) -> str:
-    """Turns `--stagger after` into `stagger="after"`, and so on. What is in quotes is the user's own text."""
+def with_keywords(message: str, names: Sequence[str] = ()) -> str:
+    """Turns `--stagger after` into `stagger="after"`, and so on. What is in quotes is the user's own text.
+    `names` are the options of another command than the census."""
     def keyword(found: re.Match) -> str:
         if not (option := found["option"]):
             return found[0]
@@ -92,17 +98,17 @@ def with_keywords(message: str) -> str:
             return f'{name}="{word[1]}"{rest[word.end():]}'
         return f"{name}={rest}" if not rest.startswith(":") else f"`{name}`{rest}"
 
-    message = message.replace(" (see blockwork census --help)", "")
+    message = re.sub(r" \(see blockwork \w+ --help\)", "", message)
     message = re.sub(r" \(ignore_valid_range and [^)]*\)", "", message)
     message = re.sub(r"(?<= )--x (\S+) --y (\w+)", r'x="\1", y="\2"', message)
-    return re.sub(rf"(?<!\w)'[^']*'(?!\w)|(?<![^\s(])--(?P<option>{'|'.join(_names())})(?![\w-]|\.\w)"
+    return re.sub(rf"(?<!\w)'[^']*'(?!\w)|(?<![^\s(])--(?P<option>{'|'.join(names or _names())})(?![\w-]|\.\w)"
                   r"(?P<rest>(?:(?![\s(]--| ')[^;])*)", keyword, message)
 
 
 @contextlib.contextmanager
-def naming_keywords() -> Iterator[None]:
+def naming_keywords(names: Sequence[str] = ()) -> Iterator[None]:
     try:
         yield
     except (BadInput, JobFailed) as error:
-        error.args = (with_keywords(str(error)),)
+        error.args = (with_keywords(str(error), names),)
         raise
