@@ -80,6 +80,7 @@ nav:
           - docs/particles.md
           - Find eddies in a model's output: docs/model-grids.md
           - docs/tracks.md
+          - docs/contours.md
       - Read and write:
           - docs/datasets.md
           - docs/axes.md
@@ -117,6 +118,7 @@ nav:
           - docs/spec/census.md
           - docs/spec/grids.md
           - docs/spec/tracks.md
+          - docs/spec/contours.md
           - docs/spec/append-note.md
           - docs/spec/command-line.md
           - docs/spec/drill.md

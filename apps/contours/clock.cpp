@@ -28,30 +28,35 @@ Clock::Clock(const bw::ModelAxes& axes) : times(axes.time.values) {
 
 void Clock::count_ticks(const bw::ModelAxes& axes, std::int64_t gap, bool ignores_dates) {
   constexpr double tolerance_steps = 0.3;  // Months differ in length.
-  ticks.resize(times.size());
-  std::iota(ticks.begin(), ticks.end(), 0);
-  const std::vector<double>& stored = axes.time.values;
-  if (ignores_dates || stored.size() < 2) return;
-  std::vector<double> steps;
-  for (std::size_t i = 1; i < stored.size(); ++i) steps.push_back(stored[i] - stored[i - 1]);
-  std::vector<double> sorted = steps;
-  std::ranges::sort(sorted);
-  const double usual = sorted[(sorted.size() - 1) / 2];
-  const auto unbridged = static_cast<double>(gap + 2);
-  for (std::size_t i = 0; i < steps.size(); ++i) {
-    const double count = std::min(steps[i] / usual, unbridged);
-    if (!(steps[i] > 0 && count > 0.5 && std::abs(count - std::round(count)) <= tolerance_steps)) {
-      const auto name = [&](std::size_t at) {
-        return axes.dates.empty() ? fmt::format("{}", stored[at]) : axes.dates[at];
-      };
-      throw bw::BadInput(
-          fmt::format("tracks need times that rise by whole multiples of their usual step, but "
-                      "from {} to {} is "
-                      "{:.3g} such steps; to take each snapshot as the next, give --ignore-dates",
-                      name(i), name(i + 1), steps[i] / std::abs(usual)));
+  const std::int64_t unbridged = gap + 2;
+  ticks.assign(times.size(), 1);
+  ticks[0] = 0;
+  if (ignores_dates || !has_dates()) {
+    for (const std::int64_t snapshot : axes.time_gaps) ticks[snapshot] = unbridged;
+  } else if (times.size() > 1) {
+    std::vector<double> steps;
+    for (std::size_t i = 1; i < times.size(); ++i) steps.push_back(times[i] - times[i - 1]);
+    std::ranges::sort(steps);
+    const double usual = steps[(steps.size() - 1) / 2];
+    for (std::size_t i = 1; i < times.size(); ++i) {
+      const double count =
+          std::min((times[i] - times[i - 1]) / usual, static_cast<double>(unbridged));
+      if (!(usual > 0 && count > 0.5 && std::abs(count - std::round(count)) <= tolerance_steps)) {
+        throw bw::BadInput(
+            fmt::format("tracks need dates that rise by whole multiples of their usual step, but "
+                        "from {} to {} is "
+                        "{:.3g} such steps; to take each snapshot as the next, give --ignore-dates",
+                        axes.dates[i - 1], axes.dates[i], count));
+      }
+      ticks[i] = std::llround(count);
+      if (ticks[i] == 1 || warning) continue;
+      warning = fmt::format(
+          "warning: snapshots are missing, first between {} and {}; every eddy counts as "
+          "missed in them",
+          axes.dates[i - 1], axes.dates[i]);
     }
-    ticks[i + 1] = ticks[i] + std::llround(count);
   }
+  std::partial_sum(ticks.begin(), ticks.end(), ticks.begin());
 }
 
 }  // namespace contours

@@ -28,9 +28,6 @@ ByPolarity<Eddies> Detector::detect() {
   high_pass_.apply(height_);
   ByPolarity<Eddies> found{{{settings_.points}, {settings_.points}}};
   for (const bool is_cyclonic : {false, true}) {
-    if (is_cyclonic) {
-      for (double& value : height_.values()) value = -value;
-    }
     for (const Cell peak : hill_.find_peaks(/*keeps_taken=*/is_cyclonic)) {
       const double peak_height = height_.at(peak.row, peak.column);
       hill_.grow(peak);
@@ -38,6 +35,7 @@ ByPolarity<Eddies> Detector::detect() {
       hill_.take(effective_.level);
       add_eddy(peak_height, is_cyclonic ? -1 : 1, found[is_cyclonic ? 1 : 0]);
     }
+    for (double& value : height_.values()) value = -value;  // Cyclones are the hills of -h.
   }
   return found;
 }

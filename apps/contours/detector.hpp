@@ -17,7 +17,7 @@ class Detector {
   Detector(const Lattice& lattice, const Settings& settings);
   Detector(const Detector&) = delete;
 
-  // Fill both before each call of detect(), which changes the height.
+  // Fill both before each call of detect(), which leaves the height filtered.
   Plane& height() { return height_; }
   Plane& speed() { return speed_; }
 

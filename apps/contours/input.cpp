@@ -157,6 +157,10 @@ void Input::prefetch(std::int64_t snapshot) const {
   if (velocities_) velocities_->source->prefetch(box_of(snapshot));
 }
 
+void Input::fetch(std::int64_t snapshot) const {
+  census::ModelRows(heights_, heights_.fields[0].values).select(box_of(snapshot));
+}
+
 // Puts a row of the files where the lattice has it. What is not finite is land.
 void Input::copy_row(std::int64_t row, const auto& value_at, Plane& plane) const {
   const auto falls = [](const bw::Coordinate1D& axis) { return axis.values[1] < axis.values[0]; };

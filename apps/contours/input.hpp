@@ -30,7 +30,9 @@ class Input {
   bw::Rereadable rereadable() const;
   std::vector<std::int64_t> chunk_starts() const;  // as bw::Variable::chunk_boundaries
 
+  // Both bring a snapshot into the cache, but only the second waits for its heights.
   void prefetch(std::int64_t snapshot) const;
+  void fetch(std::int64_t snapshot) const;
   // Fills the detector's planes. Throws bw::BadInput for land that has become a number.
   Survey read(std::int64_t snapshot, Detector& detector) const;
   // Throws bw::BadInput if the survey of all snapshots shows packed land, or no sea.

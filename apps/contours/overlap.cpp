@@ -6,6 +6,7 @@
 
 #include <algorithm>
 #include <blockwork/kernel.hpp>
+#include <cfloat>
 #include <cmath>
 #include <numeric>
 #include <string>
@@ -26,18 +27,24 @@ BW_KERNEL double shared_area(std::span<const Sides> one, double shift,
     for (std::size_t i = 0; i < Sides::count && a.sign[i] != 0; ++i) {
       const double a_west = a.west[i] + shift;
       const double a_east = a.east[i] + shift;
+      const double a_y = a.y_at_west[i];
+      const double a_slope = a.slope[i];
+      const double a_sign = a.sign[i];
       for (const Sides& b : other) {
 #pragma GCC unroll 1
         for (std::size_t k = 0; k < Sides::count; ++k) {
-          const double west = a_west > b.west[k] ? a_west : b.west[k];
-          const double width = (a_east < b.east[k] ? a_east : b.east[k]) - west;
-          const double left = (a.y_at_west[i] + a.slope[i] * (west - a_west)) -
-                              (b.y_at_west[k] + b.slope[k] * (west - b.west[k]));
-          const double right = left + (a.slope[i] - b.slope[k]) * width;
+          const double b_west = b.west[k];
+          const double b_east = b.east[k];
+          const double west = a_west > b_west ? a_west : b_west;
+          const double span = (a_east < b_east ? a_east : b_east) - west;
+          const double width = (span + std::abs(span)) / 2;  // 0 if the sides share no x
+          const double left =
+              (a_y + a_slope * (west - a_west)) - (b.y_at_west[k] + b.slope[k] * (west - b_west));
+          const double right = left + (a_slope - b.slope[k]) * width;
+          // This is twice the mean distance between the sides. The product counts if they cross.
           const double both = std::abs(left) + std::abs(right);
-          const double crossing = (left * left + right * right) / both;
-          const double term = a.sign[i] * b.sign[k] * width * (left * right >= 0 ? both : crossing);
-          sums[k] -= width > 0 ? term : 0;
+          const double apart = both - (std::abs(left * right) - left * right) / (both + DBL_MIN);
+          sums[k] -= a_sign * b.sign[k] * width * apart;
         }
       }
     }

@@ -8,6 +8,7 @@
 #include "contours/atlas.hpp"
 #include "contours/atlas_file.hpp"
 #include "contours/input.hpp"
+#include "contours/map.hpp"
 
 namespace contours {
 namespace {
@@ -17,6 +18,7 @@ constexpr std::int64_t cells_per_eddy = 100;  // It is 200 or more in altimetry'
 struct Snapshot {
   ByPolarity<Sighting> sightings;
   Input::Survey survey;
+  std::vector<Scene> scenes{};  // The last snapshot has one, if there is to be a map.
 };
 
 // What the scan knows of some consecutive windows. Only one that begins at the first snapshot can
@@ -32,6 +34,7 @@ struct Progress {
 struct Window {
   ByPolarity<std::vector<Sighting>> sightings;
   Progress own;
+  std::vector<Scene> scenes;
 };
 
 using Seam = ByPolarity<Outlines>;
@@ -49,13 +52,12 @@ class Plan final : public Atlas {
       : settings_(request.settings),
         has_tracks_(request.tracks.has_value()),
         input_(dataset, request.input, request.selection),
-        clock_(input_.axes()),
+        clock_(clock_for(input_, request)),
         window_snapshots_(
             std::min(std::max(request.window_snapshots, has_tracks_ ? settings_.gap + 1 : 1),
                      snapshot_count())),
-        job_(completed(std::move(options)),
+        job_(completed(std::move(options), request),
              {.blocks = snapshot_count(), .windows = {{.blocks = window_snapshots_}}}) {
-    if (has_tracks_) clock_.count_ticks(input_.axes(), settings_.gap, request.input.ignore_dates);
     for (const auto& [name, value] : request.named_settings()) job_.record_setting(name, value);
     job_.record_setting("input", input_.announcements().front());
     for (const std::string& file : request.files) job_.record_input(file);
@@ -71,11 +73,19 @@ class Plan final : public Atlas {
                      });
     if (request.output) write(windows, *request.output, AtlasFile::Kind::eddies);
     if (request.tracks) write(windows, *request.tracks, AtlasFile::Kind::tracks);
+    if (!request.map) return;
+    map_.emplace(*request.map, job_.provenance(), request.python);
+    scenes_ = windows.gather([](const Window& window) { return window.scenes; });
   }
 
   bw::Job<Found>& job() override { return job_; }
 
   void finish(bw::Result& result) const override {
+    if (map_) {
+      const std::vector<std::string>& dates = input_.axes().dates;
+      map_->draw(result.get(scenes_).at(0), input_.lattice(),
+                 dates.empty() ? "snapshot " + std::to_string(snapshot_count() - 1) : dates.back());
+    }
     result.notes["eddies"] = result.get(totals_).eddy_count;
     if (has_tracks_)
       result.notes["tracks"] = track_files_[0].track_count() + track_files_[1].track_count();
@@ -87,16 +97,34 @@ class Plan final : public Atlas {
     return std::int64_t{input_.lattice().rows} * input_.lattice().columns;
   }
 
-  bw::RunOptions completed(bw::RunOptions options) const {
-    std::ranges::copy(input_.announcements(), std::back_inserter(options.announcements));
+  static Clock clock_for(const Input& input, const Request& request) {
+    Clock clock(input.axes());
+    if (request.tracks)
+      clock.count_ticks(input.axes(), request.settings.gap, request.input.ignore_dates);
+    return clock;
+  }
+
+  bw::RunOptions completed(bw::RunOptions options, const Request& request) const {
+    std::vector<std::string>& lines = options.announcements;
+    std::ranges::copy(input_.announcements(), std::back_inserter(lines));
+    // The readers' warnings of gaps say what the census would do, which holds here only for tracks
+    // that do not go by dates.
+    if (!has_tracks_ || (clock_.has_dates() && !request.input.ignore_dates))
+      std::erase_if(
+          lines, [](const std::string& line) { return line.ends_with("look for a missing file"); });
+    if (clock_.warning) lines.push_back(*clock_.warning);
     options.finish_may_change_outputs = false;
     return options;
   }
 
   bw::JoinedWindows<Window> slide() {
     bw::Sliding<Found> sliding = bw::slide(job_, [&] {
-      job_.name_steps("read, filter and trace");
-      job_.read(
+      job_.name_steps("read");
+      job_.read([this](Found& /*found*/, const bw::Block& block) {
+        if (block.bounds().cells() > 0) input_.fetch(block.bounds().lower[0]);
+      });
+      job_.name_steps("filter and trace");
+      job_.each(
           [this](Found& found, const bw::Block& block) { found = bw::to_bytes(detect(block)); });
     });
     bw::SlideHints hints;
@@ -109,7 +137,7 @@ class Plan final : public Atlas {
     });
     const auto seam_of = [this](const Found& found) {
       if (!has_tracks_) return Seam();
-      const auto [sightings, survey] = bw::from_bytes<Snapshot>(found);
+      const auto sightings = bw::from_bytes<Snapshot>(found).sightings;
       return Seam{Outlines::of(sightings[0].eddies), Outlines::of(sightings[1].eddies)};
     };
     return sliding.join(
@@ -128,7 +156,10 @@ class Plan final : public Atlas {
     const std::int64_t t = block.bounds().lower[0];
     const Input::Survey survey = input_.read(t, *detector_);
     ByPolarity<Eddies> eddies = detector_->detect();
-    return {{{{t, std::move(eddies[0])}, {t, std::move(eddies[1])}}}, survey};
+    std::vector<Scene> scenes;
+    if (map_ && t + 1 == snapshot_count())
+      scenes = {Scene::of(input_.lattice(), detector_->height(), eddies)};
+    return {{{{t, std::move(eddies[0])}, {t, std::move(eddies[1])}}}, survey, std::move(scenes)};
   }
 
   Window join(std::span<const Found> kept, std::span<const Seam> seam,
@@ -137,6 +168,7 @@ class Plan final : public Atlas {
     for (std::int64_t t = first; t < std::min(first + window_snapshots_, snapshot_count()); ++t) {
       auto snapshot = bw::from_bytes<Snapshot>(kept[t - first]);
       window.own.survey.add(snapshot.survey);
+      window.scenes = std::move(snapshot.scenes);
       for (const int polarity : {0, 1}) {
         window.own.eddy_count += snapshot.sightings[polarity].eddies.count();
         window.sightings[polarity].push_back(std::move(snapshot.sightings[polarity]));
@@ -209,11 +241,13 @@ class Plan final : public Atlas {
   const Settings settings_;
   const bool has_tracks_;
   const Input input_;
-  Clock clock_;
+  const Clock clock_;
   const std::int64_t window_snapshots_;
   bw::Job<Found> job_;
   bw::Merged<Progress> totals_;
   std::vector<AtlasFile> track_files_;
+  std::optional<Map> map_;
+  bw::Gathered<Scene> scenes_;
   std::optional<Detector> detector_;  // Each worker makes its own.
 };
 

@@ -60,6 +60,7 @@ void describe(CLI::App& app, Request& request, std::vector<std::string>& select)
                  "the files for every eddy of every snapshot, such as 'eddies_{polarity}.nc'");
   app.add_option("--tracks", request.tracks,
                  "the files for the tracks, such as 'tracks_{polarity}.nc'");
+  app.add_option("--map", request.map, "a PNG of the last snapshot's outlines; blue is cyclonic");
   app.add_option("--select", select,
                  "only these ranges of coordinates, as in time=2019-02:2019-06,y=-50:-30")
       ->allow_extra_args(false);
@@ -103,6 +104,7 @@ Request Request::parse(const std::vector<std::string>& words) {
                     path.value_or("")));
   }
   require(request.output != request.tracks, "--output and --tracks need different names");
+  require(!request.map || request.map->ends_with(".png"), "the name of the --map must end in .png");
   const Settings& settings = request.settings;
   require(settings.min_cells <= settings.max_cells, "--min-cells must not be over --max-cells");
   require(settings.filter_order * settings.wavelength_km <= max_reach_km,

@@ -19,6 +19,8 @@ struct Request {
   std::vector<std::string> files;
   std::optional<std::string> output;  // Both have "{polarity}" in them.
   std::optional<std::string> tracks;
+  std::optional<std::string> map;
+  std::string python;  // the interpreter to try first for the map, if any
   bw::ModelOptions input;
   bw::Selection selection;
   std::int64_t window_snapshots = 1;

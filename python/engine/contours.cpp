@@ -14,12 +14,14 @@ namespace {
 using contours::Atlas;
 
 // The words are bytes, since a path need not be UTF-8. Python has expanded any pattern.
-std::unique_ptr<Atlas> declare(const std::vector<nb::bytes>& words, const bw::RunOptions& options) {
+std::unique_ptr<Atlas> declare(const std::vector<nb::bytes>& words, const nb::bytes& python,
+                               const bw::RunOptions& options) {
   std::vector<std::string> texts;
   texts.reserve(words.size());
   for (const nb::bytes& word : words) texts.emplace_back(word.c_str(), word.size());
+  auto request = contours::Request::parse(texts);
+  request.python = python.c_str();
   const nb::gil_scoped_release inspecting;
-  const auto request = contours::Request::parse(texts);
   const bw::Dataset dataset = bw::detail::open_paths(request.files, bw::detail::Urls::names,
                                                      request.input.outside_valid_range());
   return Atlas::declare(request, dataset, options);
@@ -45,6 +47,7 @@ void bind_contours(nb::module_& module) {
                lines.append(nb::bytes(line.c_str()));
              return lines;
            })
+      .def("finish", &Atlas::finish, nb::call_guard<nb::gil_scoped_release>())
       .def("outputs", [](Atlas& self) { return bw::detail::plan_of(self.job()).outputs; });
 }
 

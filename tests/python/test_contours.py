@@ -5,6 +5,7 @@ import runpy
 import subprocess
 import sys
 
+import matplotlib.image
 import numpy as np
 import pandas as pd
 import pytest
@@ -198,14 +199,36 @@ def test_the_tracks_are_those_of_the_reference(atlas):
         assert rows.sizes["obs"] == sum(track[-1][0] - track[0][0] + 1 for track in tracks) > found.sizes["obs"]
 
 
-@pytest.mark.parametrize("options", ["--window 7 --machines 2", "--window 100", "--machines 3 --kill m1@1",
+@pytest.mark.parametrize("options", ["--window 7 --machines 2", "--window 200", "--machines 3 --kill m1@1",
                                      "--machines 3 --commit every --kill m0@2"])
 def test_no_value_depends_on_the_windows_the_machines_or_a_death(atlas, options):
-    sea = rough_sea(BELT, [*DAYS, *range(34, 90)])
+    sea = rough_sea(REGION, [*DAYS, *range(34, 150)])
     expected, found = (atlas(sea, f"{TRACKS} --processes 1 {one}") for one in ("", options))
     assert len(expected) == 4
     for name in expected:
         xr.testing.assert_equal(found[name], expected[name])
+
+
+def test_times_that_are_no_dates_count_snapshots(atlas):
+    sea = sea_of(3 * [vortex(REGION, 20, 35)], REGION).assign_coords(time=[20200130, 20200131, 20200201])
+    rows = strong(atlas(sea, "--tracks tracks_{polarity}.nc --min-length 3")["tracks_anticyclonic"])
+    assert list(rows.time) == list(rows.observation_number) == [0, 1, 2]
+
+
+def test_missing_dates_are_announced_as_missed(command):
+    done, _ = command(rough_sea(REGION, [0, 1, 2, 4]), TRACKS)
+    (warning,) = [line for line in done.stderr.splitlines() if "warning" in line]
+    assert "between 2020-01-03T00:00:00 and 2020-01-05T00:00:00; every eddy counts as missed" in warning
+
+
+def test_the_map_has_the_outlines_of_the_last_snapshot(tmp_path):
+    heights = [vortex(REGION, 15, 35, -0.2), vortex(REGION, 25, 35, -0.2)]
+    sea_of(heights, REGION).to_netcdf(tmp_path / "sea.nc")
+    bw.contours(tmp_path / "sea.nc", tmp_path / "{polarity}.nc", map=tmp_path / "map.png", min_amplitude=25,
+                processes=2, dir=tmp_path / "job")
+    pixels = (255 * matplotlib.image.imread(tmp_path / "map.png")).round()
+    rows, columns = np.nonzero((pixels[:len(pixels) * 3 // 4, :, :3] == (0x14, 0x55, 0x9e)).all(axis=2))
+    assert len(rows) > 200 and columns.min() > pixels.shape[1] / 2
 
 
 def with_two_dimensional_coordinates(sea):
@@ -229,6 +252,7 @@ REFUSALS = {
     "give a larger --step": (lambda sea: sea * 100, "--step 0.00001"),
     "put {polarity} in the name": (lambda sea: sea, "-o eddies.nc"),
     "must end in .nc": (lambda sea: sea, "-o {polarity}.csv"),
+    "must end in .png": (lambda sea: sea, "--map map.pdf"),
     "need different names": (lambda sea: sea, "--tracks eddies_{polarity}.nc"),
     "--u requires --v": (lambda sea: sea, "--u adt"),
     "--gap requires --tracks": (lambda sea: sea, "--gap 2"),

@@ -3,12 +3,9 @@
 #include "census/output/map.hpp"
 
 #include <fmt/format.h>
-#include <sys/stat.h>
-#include <unistd.h>
 
 #include <blockwork/errors.hpp>
 #include <cmath>
-#include <cstring>
 #include <nlohmann/json.hpp>
 #include <utility>
 
@@ -82,27 +79,9 @@ std::string draw_map(const Python& python, std::string_view eddies, Source& sour
                              {"metres", {axes.x.metres, axes.y.metres}},
                              {"last_snapshot", axes.snapshots - 1},
                              {"date", axes.dates.empty() ? "" : axes.dates.back()}};
-  const std::string header =
-      about.dump(-1, ' ', true, nlohmann::json::error_handler_t::replace) + "\n";
-
-  const std::unique_ptr<std::FILE, int (*)(std::FILE*)> input(std::tmpfile(), std::fclose);
-  const auto write = [&](const auto& items) {
-    return items.empty() ||
-           std::fwrite(items.data(), sizeof items[0], items.size(), input.get()) == items.size();
-  };
-  if (!input || !write(header) || !write(background.cells) || !write(eddies) ||
-      std::fflush(input.get()) != 0) {
-    throw bw::JobFailed(fmt::format("cannot draw the map: {}", std::strerror(errno)));
-  }
-  // The picture takes the place of the input. That file has no name, so a death leaves nothing.
-  python.run(script, "/proc/self/fd/0", input.get());
-  struct stat drawn {};
-  std::string png(::fstat(fileno(input.get()), &drawn) == 0 ? drawn.st_size : 0, '\0');
-  if (::pread(fileno(input.get()), png.data(), png.size(), 0) != std::ssize(png) ||
-      !png.starts_with("\x89PNG")) {
-    throw bw::JobFailed("cannot draw the map: the picture could not be read back");
-  }
-  return png;
+  return python.draw(
+      script, about.dump(-1, ' ', true, nlohmann::json::error_handler_t::replace),
+      {std::as_bytes(std::span(background.cells)), std::as_bytes(std::span(eddies))});
 }
 
 }  // namespace

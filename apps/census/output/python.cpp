@@ -3,13 +3,17 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <sys/prctl.h>
+#include <sys/stat.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <array>
 #include <blockwork/errors.hpp>
 #include <csignal>
+#include <cstring>
 #include <filesystem>
+#include <memory>
 
 namespace census {
 namespace {
@@ -68,10 +72,27 @@ Python Python::with_matplotlib(const std::string& own) {
       "BLOCKWORK_PYTHON to an interpreter that has it");
 }
 
-void Python::run(const std::string& script, const std::string& argument, std::FILE* input) const {
-  std::rewind(input);
-  const std::string said = last_line_of(program_, script, argument, fileno(input));
+std::string Python::draw(const std::string& script, const std::string& header,
+                         std::initializer_list<std::span<const std::byte>> arrays) const {
+  const std::unique_ptr<std::FILE, int (*)(std::FILE*)> input(std::tmpfile(), std::fclose);
+  const auto write = [&](const auto& bytes) {
+    return bytes.empty() || std::fwrite(bytes.data(), 1, bytes.size(), input.get()) == bytes.size();
+  };
+  if (!input || !write(header + "\n") || !std::ranges::all_of(arrays, write) ||
+      std::fflush(input.get()) != 0) {
+    throw bw::JobFailed(fmt::format("cannot draw the map: {}", std::strerror(errno)));
+  }
+  // The picture takes the place of the input. That file has no name, so a death leaves nothing.
+  std::rewind(input.get());
+  const std::string said = last_line_of(program_, script, "/proc/self/fd/0", fileno(input.get()));
   if (said != success) throw bw::JobFailed(fmt::format("{} failed: {}", program_, said));
+  struct stat drawn {};
+  std::string png(::fstat(fileno(input.get()), &drawn) == 0 ? drawn.st_size : 0, '\0');
+  if (::pread(fileno(input.get()), png.data(), png.size(), 0) != std::ssize(png) ||
+      !png.starts_with("\x89PNG")) {
+    throw bw::JobFailed("cannot draw the map: the picture could not be read back");
+  }
+  return png;
 }
 
 }  // namespace census

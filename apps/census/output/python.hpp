@@ -1,6 +1,6 @@
 #pragma once
 
-#include <cstdio>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -14,8 +14,10 @@ class Python {
   // Throws bw::BadInput if none will.
   static Python with_matplotlib(const std::string& own = "");
 
-  // Runs a script on the whole of `input`, and waits for it. Throws bw::JobFailed if it fails.
-  void run(const std::string& script, const std::string& argument, std::FILE* input) const;
+  // Runs a script that reads a line of `header` and then the arrays, and writes a PNG to the path
+  // in its argument. Returns that picture. Throws bw::JobFailed if it fails.
+  std::string draw(const std::string& script, const std::string& header,
+                   std::initializer_list<std::span<const std::byte>> arrays) const;
 
  private:
   explicit Python(std::string program) : program_(std::move(program)) {}

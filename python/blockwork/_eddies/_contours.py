@@ -33,7 +33,7 @@ def contours(files: str | os.PathLike | Iterable[str | os.PathLike], output: str
         output: the NetCDF files for every eddy of every snapshot, such as "eddies_{polarity}.nc".
         tracks: those for the tracks, such as "tracks_{polarity}.nc". Give this, or `output`, or both.
         options: those of `blockwork contours`, and run options: `ssh="sla"`, `step=0.005`, `min_length=30`,
-            `select={"y": (-50, -30)}` or `machines=3`.
+            `select={"y": (-50, -30)}`, `map="eddies.png"` or `machines=3`.
 
     Returns:
         The files, opened lazily (docs/spec/contours.md). Those of `output` have the keys "anticyclonic" and
@@ -47,11 +47,12 @@ def contours(files: str | os.PathLike | Iterable[str | os.PathLike], output: str
     own = {name: options.pop(name) for name in sorted(options) if name.replace("_", "-") in names}
     own |= _census_keywords.selection(own)
     patterns = {name: _outputs.absolute(path) for name, path in dict(output=output, tracks=tracks).items() if path}
+    picture = {"map": _outputs.absolute(path)} if (path := own.pop("map", None)) else {}
     with _census_keywords.naming_keywords(names):
         run_options, paths = _options.run_options(options), _paths_of(files)
         _node.claim()
-        words = [*paths, *_options.as_words(own | patterns)]
-        atlas = _engine.Atlas.declare([*map(os.fsencode, words)], run_options)
+        words = [*paths, *_options.as_words(own | patterns | picture)]
+        atlas = _engine.Atlas.declare([*map(os.fsencode, words)], os.fsencode(sys.executable), run_options)
         for line in atlas.announcements():
             with contextlib.suppress(BrokenPipeError):  # Ctrl-C ends a `tee` too
                 print("blockwork:", _census_keywords.with_keywords(line.decode(errors="replace"), names),
@@ -59,11 +60,11 @@ def contours(files: str | os.PathLike | Iterable[str | os.PathLike], output: str
         job = Job(blocks=1)
         atlas.give_plan_to(job._plan)
         # The outputs' paths do not count, since machines may have other folders.
-        job._identity += [*paths, *_options.as_words(own), *patterns]
+        job._identity += [*paths, *_options.as_words(own), *patterns, *picture]
         job.record_settings(call="contours", options=" ".join(_options.as_words(own)))
         job._is_self_contained, job._inputs = True, present_call().rereadable
         job._meanwhile, job._useful_processes = load_xarray, job.grid.block_count * job.grid.window_count
-        job._run_here(run_options, None)
+        job._run_here(run_options, lambda result: atlas.finish(result._result))
     keys = (polarity + ("_tracks" if name == "tracks" else "")
             for name, polarity in itertools.product(patterns, ("anticyclonic", "cyclonic")))
     return {key: _open(file) for key, file in zip(keys, atlas.outputs())}
