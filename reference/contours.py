@@ -128,7 +128,7 @@ class Map:
         h, settings, found = sign * self.h, self.settings, []
         lowered = np.nan_to_num(h, nan=-np.inf)
         maxima = ndimage.label(h == ndimage.maximum_filter(lowered, 3), np.ones((3, 3)))[0]
-        nests: dict[tuple[int, int], list[Any]] = {}
+        nests: dict[tuple[int, ...], list[Any]] = {}
         for level, ring, cells in self.contours(h):
             if len(cells[0]) == 0:
                 continue

@@ -10,6 +10,7 @@ namespace contours {
 namespace {
 
 constexpr std::int64_t max_contours = UINT16_MAX;  // as many as py-eddy-tracker's format can count
+constexpr int rows_ahead = 12;                     // Few hills reach farther north of their peaks.
 constexpr int factor_for_speeds = 2;
 constexpr int factor_for_measures = 10;
 
@@ -28,7 +29,11 @@ ByPolarity<Eddies> Detector::detect() {
   high_pass_.apply(height_);
   ByPolarity<Eddies> found{{{settings_.points}, {settings_.points}}};
   for (const bool is_cyclonic : {false, true}) {
+    int prefetched_rows = 0;
     for (const Cell peak : hill_.find_peaks(/*keeps_taken=*/is_cyclonic)) {
+      for (; prefetched_rows < std::min(peak.row + rows_ahead, lattice_.rows); ++prefetched_rows) {
+        for (const Plane* plane : {&height_, &speed_}) plane->prefetch(prefetched_rows);
+      }
       const double peak_height = height_.at(peak.row, peak.column);
       hill_.grow(peak);
       if (!find_effective_contour(peak_height)) continue;

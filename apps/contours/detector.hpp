@@ -12,7 +12,7 @@ namespace contours {
 // on an earlier snapshot.
 class Detector {
  public:
-  static constexpr std::uint64_t bytes_per_cell = 64;
+  static constexpr std::uint64_t bytes_per_cell = 56;
 
   Detector(const Lattice& lattice, const Settings& settings);
   Detector(const Detector&) = delete;

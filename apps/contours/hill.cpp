@@ -2,12 +2,10 @@
 
 #include <algorithm>
 #include <blockwork/kernel.hpp>
-#include <utility>
 
 namespace contours {
 namespace {
 
-constexpr std::int32_t unnumbered = -1;
 // East, north, west and south: each is a left turn from the one before.
 constexpr std::array<Cell, 4> directions{{{0, 1}, {1, 0}, {0, -1}, {-1, 0}}};
 constexpr int south = 3;
@@ -40,8 +38,9 @@ Hill::Hill(const Lattice& lattice, const Plane& height, double step, std::int64_
       marks_(height.values().size()) {}
 
 std::vector<Cell> Hill::find_peaks(bool keeps_taken) {
-  for (Marks& one : marks_) one = {.is_taken = keeps_taken && one.is_taken};
-  std::vector<Cell> maxima;
+  if (!keeps_taken) std::ranges::fill(marks_, Marks());
+  for (const Cell cell : maxima_) marks(cell).maximum = Maximum::none;
+  maxima_.clear();
   std::vector<char> may_be_maximum(lattice_.columns);
   for (int row = 0; row < lattice_.rows; ++row) {
     screen(height_.row(row), height_.width(), lattice_.columns, may_be_maximum.data());
@@ -51,29 +50,30 @@ std::vector<Cell> Hill::find_peaks(bool keeps_taken) {
       bool is_lower = false;
       for (int k = 0; k < 9; ++k) is_lower |= at(cell + Cell{k / 3 - 1, k % 3 - 1}) > at(cell);
       if (is_lower) continue;
-      marks(cell).maximum_of = unnumbered;
-      maxima.push_back(cell);
+      marks(cell).maximum = Maximum::unlisted;
+      maxima_.push_back(cell);
     }
   }
   std::vector<Cell> peaks;
-  for (const Cell cell : maxima) {
-    if (marks(cell).maximum_of != unnumbered) continue;
+  for (const Cell cell : maxima_) {
+    if (marks(cell).maximum != Maximum::unlisted) continue;
     peaks.push_back(cell);
-    mark_plateau(cell, static_cast<std::int32_t>(peaks.size()));
+    mark_plateau(cell, Maximum::listed);
   }
   return peaks;
 }
 
-void Hill::mark_plateau(Cell first, std::int32_t number) {
-  marks(first).maximum_of = number;
-  for (cells_ = {first}; !cells_.empty();) {
-    const Cell cell = cells_.back();
-    cells_.pop_back();
+void Hill::mark_plateau(Cell first, Maximum state) {
+  const Maximum before = marks(first).maximum;
+  marks(first).maximum = state;
+  for (plateau_ = {first}; !plateau_.empty();) {
+    const Cell cell = plateau_.back();
+    plateau_.pop_back();
     for (int k = 0; k < 9; ++k) {
       const Cell other = cell + Cell{k / 3 - 1, k % 3 - 1};
-      if (marks(other).maximum_of != unnumbered) continue;
-      marks(other).maximum_of = number;
-      cells_.push_back({other.row, (other.column + height_.width()) % height_.width()});
+      if (marks(other).maximum != before) continue;
+      marks(other).maximum = state;
+      plateau_.push_back({other.row, (other.column + height_.width()) % height_.width()});
     }
   }
 }
@@ -87,14 +87,15 @@ std::int64_t Hill::level_below(double height) const {
 // Returns false if no contour around this cell can be an eddy's.
 bool Hill::gather(Cell cell) {
   Marks& own = marks(cell);
-  if (own.gathered_by == peak_number_) return true;
-  own.gathered_by = own.queued_by = peak_number_;
+  if (own.is_gathered) return true;
+  if (!own.is_queued) queued_.push_back(&own);
+  own.is_gathered = own.is_queued = true;
   cells_.push_back(cell);
   if (cell.column > easternmost_.column) easternmost_ = cell;
   westernmost_column_ = std::min(westernmost_column_, cell.column);
   const bool circles_the_globe = easternmost_.column - westernmost_column_ + 2 >= height_.width();
-  if (own.is_taken || (own.maximum_of != 0 && own.maximum_of != peak_number_) ||
-      std::ssize(cells_) > max_cells_ || circles_the_globe) {
+  if (own.is_taken || own.maximum == Maximum::listed || std::ssize(cells_) > max_cells_ ||
+      circles_the_globe) {
     return false;
   }
   std::array<double, 4> beside{};
@@ -103,8 +104,11 @@ bool Hill::gather(Cell cell) {
     beside[k] = at(other);
     if (std::isnan(beside[k]))
       return false;  // The contour would end at the coast, or enclose land.
-    if (std::exchange(marks(other).queued_by, peak_number_) != peak_number_)
-      frontier_.push_back({beside[k], other});
+    Marks& theirs = marks(other);
+    if (theirs.is_queued) continue;
+    theirs.is_queued = true;
+    queued_.push_back(&theirs);
+    frontier_.push_back({beside[k], other});
   }
   for (int k = 0; k < 4; ++k) {
     const int left = (k + 1) % 4;
@@ -118,7 +122,14 @@ bool Hill::gather(Cell cell) {
 }
 
 void Hill::grow(Cell peak) {
-  peak_number_ = marks(peak).maximum_of;
+  mark_plateau(peak, Maximum::of_this_hill);
+  descend(peak);
+  mark_plateau(peak, Maximum::listed);
+  for (Marks* one : queued_) one->is_queued = one->is_gathered = false;
+  queued_.clear();
+}
+
+void Hill::descend(Cell peak) {
   cells_.clear();
   stages_.clear();
   frontier_ = {{at(peak), peak}};

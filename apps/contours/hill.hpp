@@ -49,12 +49,13 @@ class Hill {
     double height = 0;
     Cell cell;
   };
-  // What is known of a cell. The numbers are those of peaks, which count from 1.
+  enum class Maximum : std::uint8_t { none, unlisted, listed, of_this_hill };
+  // What is known of a cell. It fits a byte, since waiting for memory is most of a hill's time.
   struct Marks {
-    std::int32_t maximum_of = 0;
-    std::int32_t queued_by = 0;
-    std::int32_t gathered_by = 0;
-    bool is_taken = false;
+    Maximum maximum : 2 = Maximum::none;
+    bool is_queued : 1 = false;
+    bool is_gathered : 1 = false;
+    bool is_taken : 1 = false;
   };
 
   Marks& marks(Cell cell) { return marks_[height_.index(cell.row, cell.column)]; }
@@ -62,7 +63,8 @@ class Hill {
   double height_of(std::int64_t level) const { return static_cast<double>(level) * step_; }
   std::int64_t level_below(double height) const;
   const Stage& stage_at(std::int64_t level) const;
-  void mark_plateau(Cell first, std::int32_t number);
+  void mark_plateau(Cell first, Maximum state);
+  void descend(Cell peak);
   bool gather(Cell cell);
 
   Lattice lattice_;
@@ -70,8 +72,10 @@ class Hill {
   double step_;
   std::int64_t max_cells_;
   std::vector<Marks> marks_;
+  std::vector<Cell> maxima_;
 
-  std::int32_t peak_number_ = 0;
+  std::vector<Cell> plateau_;
+  std::vector<Marks*> queued_;
   std::vector<Cell> cells_;  // in the order in which they were gathered
   std::vector<Candidate> frontier_;
   std::vector<Stage> stages_;

@@ -65,6 +65,10 @@ class Plane {
   double at(int row, int column) const { return values_[index(row, column)]; }
   double* row(int row) { return &values_[index(row, 0)]; }
   const double* row(int row) const { return &values_[index(row, 0)]; }
+  void prefetch(int row) const {
+    constexpr int per_cache_line = 8;
+    for (int i = 0; i < width_; i += per_cache_line) __builtin_prefetch(this->row(row) + i, 0, 2);
+  }
   std::vector<double>& values() { return values_; }
   const std::vector<double>& values() const { return values_; }
 
