@@ -34,10 +34,10 @@ from ._calls._statistics import histogram, quantile, reduce, top
 
 __all__ = [
     "Answer", "BadInput", "Block", "Grid", "Job", "JobFailed", "Links", "Merged", "PlanContext", "Outbox",
-    "RoutedOutbox", "Result", "Table", "Windows", "arguments", "census", "contours", "open_labels", "tracks",
+    "RoutedOutbox", "Result", "Table", "Windows", "arguments", "census", "open_labels", "tracks",
     "CurvilinearGrid", "ModelGrid", "faces_to_cells",
     "Pool", "connect", "write_by_rename",
     "Dataset", "Variable", "open", "open_dataset",
     "advect", "histogram", "label", "link", "map_overlap", "measure", "persistence", "quantile", "reduce", "top",
-    "apply", "compute", "may_differ",
+    "apply", "compute", "contours", "may_differ",
 ]
