@@ -7,6 +7,7 @@ import ssl as _ssl  # noqa: F401
 from ._plans._block import Answer, Block, Carried, Merged, PlanContext, Outbox, RoutedOutbox
 from ._eddies._census import census
 from ._eddies._labels import open_labels
+from ._eddies._contours import contours
 from ._eddies._tracks import tracks
 from ._reading._datasets import Dataset, Variable, open
 from ._reading._openings import open_dataset
@@ -38,5 +39,5 @@ __all__ = [
     "Pool", "connect", "write_by_rename",
     "Dataset", "Variable", "open", "open_dataset",
     "advect", "histogram", "label", "link", "map_overlap", "measure", "persistence", "quantile", "reduce", "top",
-    "apply", "compute", "may_differ",
+    "apply", "compute", "contours", "may_differ",
 ]

@@ -622,9 +622,11 @@ ARGUMENTS = {
 }
 # These change no answer; or they start no job; or it is the census, whose cases are in test_census_in_process.py.
 # Those of a job's name are in test_skipped_jobs.py, and `carry` and `update` have one of their own below.
+# Those of `contours` are in test_contours.py.
 WITHOUT_STEPS = {"block_memory", "leave_out_of_fingerprint", "like", "name_steps", "placement_hints", "record_settings",
                  "run", "self_contained", "slide", "arguments", "census", "connect", "faces_to_cells", "open",
-                 "open_dataset", "open_labels", "name", "may_differ", "write_by_rename", "carry", "update"}
+                 "open_dataset", "open_labels", "name", "may_differ", "write_by_rename", "carry", "update",
+                 "contours"}
 
 
 def test_every_argument_of_every_step_has_a_case():
