@@ -232,7 +232,8 @@ void narrow(std::map<WorkerId, double>& kept, std::span<const Capacity> machines
 
 // How many of `count` lost blocks each worker takes, given its speed and the weight that it keeps.
 std::vector<double> replay_shares(const std::map<WorkerId, double>& kept,
-                                  std::span<const Capacity> machines, std::uint32_t count) {
+                                  std::span<const Capacity> machines, std::uint32_t count,
+                                  double backlog) {
   struct Taker {
     double cost;         // if it takes one more
     std::uint16_t slot;  // settles ties, so that a few blocks go to different machines
@@ -248,7 +249,7 @@ std::vector<double> replay_shares(const std::map<WorkerId, double>& kept,
   for (const auto& [worker, weight] : kept) {
     const double cost =
         (1 + (most > 0 ? (idle_worker_share - 1) * weight / most : 0)) / speeds[worker.machine];
-    takers.push({cost, worker.slot, takers.size(), cost});
+    takers.push({weight > 0 ? cost + backlog : cost, worker.slot, takers.size(), cost});
   }
   std::vector<double> shares(kept.size());
   for (; count > 0; --count) {
@@ -339,7 +340,7 @@ Placement place(std::uint32_t block_count, const PlacementHints& hints,
 }
 
 Placement reassign(const Placement& placement, const BlockRanges& lost, const PlacementHints& hints,
-                   std::span<const Capacity> capacities, Epoch epoch) {
+                   std::span<const Capacity> capacities, Epoch epoch, double backlog) {
   const std::vector<Capacity> machines = unreserved(capacities);
   const std::vector<double> weights = weights_of(hints, placement.block_count());
   std::map<WorkerId, double> kept;
@@ -370,7 +371,7 @@ Placement reassign(const Placement& placement, const BlockRanges& lost, const Pl
   std::map<BlockId, WorkerId> moves;
   auto taker = kept.begin();
   for (const BlockRange range :
-       Scale(moving_weights).divide(all, replay_shares(kept, machines, all.size()))) {
+       Scale(moving_weights).divide(all, replay_shares(kept, machines, all.size(), backlog))) {
     for (const BlockId block : std::span(moving).subspan(range.first.value, range.size())) {
       moves.emplace_hint(moves.end(), block, taker->first);
     }

@@ -91,8 +91,10 @@ Placement place(std::uint32_t block_count, const PlacementHints& hints,
 
 // Hands `lost` to `machines`, leaving all other ranges as they are. Replaying them is the critical
 // path, so they are spread over as many workers as possible, while keeping the final loads even.
+// A worker that has blocks has the work of `backlog` lost ones still to do, so idle workers first
+// take that many each.
 Placement reassign(const Placement& placement, const BlockRanges& lost, const PlacementHints& hints,
-                   std::span<const Capacity> machines, Epoch epoch);
+                   std::span<const Capacity> machines, Epoch epoch, double backlog = 0);
 
 // Returns the placement with each block of `moves` given to its new worker, as of `epoch`.
 Placement with_moves(const Placement& placement, const std::map<BlockId, WorkerId>& moves,

@@ -43,7 +43,7 @@ class Coordinator {
   std::optional<Record> next_record(const ClusterSnapshot& cluster);
   std::optional<Record> commit(const ClusterSnapshot& cluster);
   std::optional<Record> change_epoch(const ClusterSnapshot& cluster);
-  std::optional<Record> evict_straggler(const ClusterSnapshot& cluster);
+  std::optional<Record> place_better(const ClusterSnapshot& cluster);
   Departures departures(const ClusterSnapshot& cluster) const;
   Burdens burdens_after(const ClusterSnapshot& cluster, const EpochChange& change) const;
   void publish_status(const ClusterSnapshot& cluster);

@@ -64,6 +64,7 @@ class Node {
   bool wants_commit() const;
   void begin_incarnation();
   void configure_workers();
+  void tell_slowest(Round round);
   Heartbeat make_heartbeat() const;
   void send_heartbeat();
 
@@ -89,6 +90,7 @@ class Node {
   std::shared_ptr<const WorkerGroup> worker_group_;
   bool admitted_ = false;
   Epoch workers_epoch_;             // the last epoch that the workers were told of
+  Round workers_slowest_;           // and the job's slowest round
   std::vector<Progress> progress_;  // by slot
   Generation rolled_back_in_;
   std::vector<Crash> crashes_;

@@ -142,9 +142,16 @@ struct Timeouts {
   static constexpr Duration replay_cost(std::size_t machines) {
     return 280ms + commit_cost(machines);
   }
-  // In a loop whose callbacks take this long, a worker keeps its blocks in step. Otherwise some
-  // would run many rounds ahead, and a checkpoint would have to wait for the rest to catch up.
-  static constexpr Duration slow_callback = 250ms;
+  // A worker does no more than this much work ahead of the job's slowest block, but for one round.
+  // A checkpoint waits for about as long until the others have caught up.
+  constexpr Duration run_ahead() const { return std::max<Duration>(4s, 8 * heartbeat()); }
+  // A worker notes which round it is in once for each this much work.
+  static constexpr Duration work_sample = 10ms;
+  // A block whose turns take this long gains nothing from being in the cache when they begin.
+  static constexpr Duration uncached_turn = 5ms;
+  // A replay log that is filling up brings a commit forward, unless a rollback would lose less work
+  // than this.
+  static constexpr Duration worth_a_replay = 5s;
 
   // ---- Notices
 
@@ -169,6 +176,8 @@ struct Timeouts {
   static constexpr Duration prefix_unsaved(std::size_t machines) {
     return std::min<Duration>(50 * commit_cost(machines), 3s);
   }
+  // A short task that has waited this long behind a callback goes to another worker.
+  static constexpr Duration slow_callback = 250ms;
   // What it is taken to cost to give a task to a worker, and to set other machines to work.
   static constexpr Duration min_task = 50us;
   static constexpr Duration deal_cost = 100ms;
@@ -264,6 +273,8 @@ struct Timeouts {
   // A machine times its link or its disk once that has been busy for this long without a break.
   static constexpr Duration link_busy = 200ms;
   static constexpr Duration disk_busy = 1s;
+  // A machine counts the probes that it loses over this time.
+  static constexpr Duration loss_window = 4s;
   // One probe of either is given up after the first of these, and a trial after the second.
   static constexpr Duration speed_probe = 2s;
   static constexpr Duration speed_trial = 10s;

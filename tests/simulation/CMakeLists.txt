@@ -29,6 +29,7 @@ set(first_seed_with_stripes_and_everything 65937500000)
 set(first_seed_with_launches 90000000000)
 set(first_seed_with_launches_and_everything 95750000000)
 set(first_seed_with_sliding_and_output 75000000000)
+set(first_seed_with_pace 800000000000)
 set(first_seed_of_sessions 900000000000)
 set(first_seed_of_publishing 100000000000)
 set(first_seed_with_everything 5750000000)
@@ -55,6 +56,7 @@ if(BLOCKWORK_SANITIZE)
   set(sliding_campaign --seeds 200)
   set(other_sliding_campaign --seeds 50)
   set(publishing_campaign --seeds 2000)
+  set(pace_campaign --seeds 20)
   set(left_out Scale.*)
 else()
   # In 9 of 16, no link is congested and no fault waits for a gathering. That makes 20,000 whose faults
@@ -74,6 +76,7 @@ else()
   set(sliding_campaign --seeds 4000 --must-reach ${CMAKE_CURRENT_SOURCE_DIR}/rare_sliding_paths.txt)
   set(other_sliding_campaign --seeds 800)
   set(publishing_campaign --seeds 100000 --must-reach ${CMAKE_CURRENT_SOURCE_DIR}/rare_publishing_paths.txt)
+  set(pace_campaign --seeds 1000)
   add_subdirectory(planted)
 endif()
 add_test(NAME Simulation.Seeds COMMAND simulate --processes 8 ${campaign})
@@ -118,6 +121,9 @@ set_tests_properties(Simulation.Seeds Simulation.SeedsOfPublishing Simulation.Se
                      Simulation.SeedsWithStripes Simulation.SeedsWithStripesAndEverything
                      Simulation.SeedsWithLaunches Simulation.SeedsWithLaunchesAndEverything
                      PROPERTIES LABELS simulation PROCESSORS 8 TIMEOUT 1800)
+
+add_test(NAME Simulation.SeedsWithPace COMMAND simulate --processes 8 --first ${first_seed_with_pace} ${pace_campaign})
+set_tests_properties(Simulation.SeedsWithPace PROPERTIES LABELS simulation PROCESSORS 8 TIMEOUT 1800)
 
 function(add_lasting_seeds name first)
   add_test(NAME Simulation.SeedsWithALastingCopy${name} COMMAND simulate --processes 8 --first ${first} ${ARGN})

@@ -7,6 +7,7 @@
 #include <cstring>
 
 #include "base/require.hpp"
+#include "pace.hpp"
 #include "publishing/launcher.hpp"
 #include "session/stage.hpp"
 
@@ -71,6 +72,7 @@ void add(CampaignResult& total, const Batch& batch) {
 RunResult run_seed(std::uint64_t seed, bool tracing) {
   if (seed >= first_seed_of_sessions)
     return (seed % 2 == 0 ? sessions::run_pool : sessions::run_program)(seed, tracing);
+  if (seed >= first_seed_with_pace) return Run(draw_paced_scenario(seed), tracing).finish();
   if (seed >= first_seed_of_publishing) return publishing::World(seed, tracing).run();
   return Run(draw_scenario(seed), tracing).finish();
 }

@@ -1,21 +1,8 @@
 #include "run.hpp"
 
-#include <numeric>
-
 #include "protocol/plan_checks.hpp"
 
 namespace bw::sim {
-namespace {
-
-Duration cost_of_callback(const Scenario& scenario, const History& history) {
-  const auto& workers_by_machine = scenario.hardware.workers_by_machine;
-  const std::size_t workers =
-      std::accumulate(workers_by_machine.begin(), workers_by_machine.end(), std::size_t{0});
-  const std::size_t blocks_each = (history.front().states.size() + workers - 1) / workers;
-  return scenario.job_time / (history.size() * blocks_each);
-}
-
-}  // namespace
 
 Run::Run(Scenario scenario, bool tracing)
     : scenario_(std::move(scenario)),
@@ -27,7 +14,7 @@ Run::Run(Scenario scenario, bool tracing)
       truth_(scenario_, world_, faults_, operator_, job_),
       checkers_(make_checkers(truth_)) {
   check_plan(job_.plan, scenario_.settings);
-  watch(job_.plan, world_, cost_of_callback(scenario_, truth_.history));
+  watch(job_.plan, world_, truth_.cost_of_callback());
   world_.plan = &job_.plan;
   for (const auto& checker : checkers_) world_.add_observer(*checker);
 }

@@ -15,6 +15,7 @@ struct Scenario {
   Duration job_time = 1s;                // roughly, if nothing goes wrong
   std::map<std::size_t, Duration> late;  // machines that start after the others
   FaultPlan faults;
+  bool is_timed = false;  // beside its ideal, by checkers/pace.cpp
 };
 
 // From this seed on, jobs also go by windows and merge along axes.
@@ -49,6 +50,8 @@ inline constexpr std::uint64_t first_seed_with_sliding = 70'000'000'000;
 inline constexpr std::uint64_t first_seed_with_launches = 90'000'000'000;
 // From this seed on, a run is one of publishing/world.hpp instead.
 inline constexpr std::uint64_t first_seed_of_publishing = 100'000'000'000;
+// From this one on, it is a long job of pace.hpp, whose time is checked.
+inline constexpr std::uint64_t first_seed_with_pace = 800'000'000'000;
 // And from this one on, it is one of session/.
 inline constexpr std::uint64_t first_seed_of_sessions = 900'000'000'000;
 

@@ -40,7 +40,7 @@ TEST_F(Scheduling, BlocksThatAreLinedUpRunOnceAndInThatOrder) {
   scheduler.on_epoch(many.decomposition());
   for (int id = 0; id < 200; ++id) {
     const bool is_short = id < 100 || id >= 150;
-    scheduler.on_turn(is_short ? Duration() : Timeouts::slow_callback);
+    scheduler.on_turn(is_short ? Duration() : Timeouts::uncached_turn);
     scheduler.wake(block(id));
     ASSERT_FALSE(scheduler.idle());
     ASSERT_EQ(scheduler.next(), &block(id));
@@ -66,7 +66,7 @@ TEST_F(Scheduling, ABlockMayRunAheadUnlessBlocksAreKeptInStep) {
   advance_to(0, 5);
   for (const int id : {0, 1}) scheduler.wake(block(id));
   EXPECT_EQ(run_order(), (std::vector{0, 1}));
-  scheduler.keep_in_step(Round(5));
+  scheduler.set_band(1);
   for (const int id : {0, 1}) scheduler.wake(block(id));
   EXPECT_EQ(run_order(), (std::vector{1, 0}));
 }

@@ -28,6 +28,15 @@ Capacity measured_capacity(const View& view, MachineId machine, const Slowness& 
 // too.
 std::optional<MachineId> find_standby(const View& view, const Health& health);
 
+// The time that a round takes as the blocks are placed, and as they would be on the `wanted`
+// machines; see time_for().
+struct Comparison {
+  double present = 0;
+  double anew = 0;
+};
+Comparison compare_with_new_placement(const ClusterSnapshot& cluster,
+                                      std::span<const Capacity> wanted, const Slowness& slowness);
+
 // Places every block anew. The machines get unequal shares only if that makes the job shorter.
 Placement place_all(const detail::Plan& plan, std::span<const Capacity> machines, Epoch epoch);
 

@@ -40,12 +40,12 @@ bool CheckpointDriver::is_wanted(const Situation& situation, const Progress& tot
                                  bool between_windows) const {
   if (total.finished) return false;
   if (situation.required || situation.urgent) return true;
-  // During a replay the survivors may pass the end of their window. A checkpoint that was asked for
-  // only afterwards would come a whole window later.
-  const bool awaits_replay = total.recovering && !(situation.has_windows && situation.has_replayed);
-  if (awaits_replay || total.slowest <= situation.committed) return false;
+  // A replay is no reason to wait. The survivors go on meanwhile, so a checkpoint that was asked
+  // for only afterwards would be further off.
+  if (total.slowest <= situation.committed) return false;
   if (situation.at_risk) return true;
   const CheckpointPolicy::Size size = expected_size(situation.size, between_windows);
+  if (total.is_log_filling && policy_.is_due_for_log(size)) return true;
   return between_windows ? policy_.is_due_between_windows(size)
                          : policy_.is_due(size, total.slowest->value - situation.committed.value);
 }

@@ -19,8 +19,7 @@ class CheckpointDriver {
     bool to_move = false;   // blocks are to be moved, and must wait at the checkpoint
     bool at_risk = false;   // some committed blocks have no live replica
     bool has_windows = false;
-    bool has_replayed = false;  // some blocks, since the last commit
-    Round committed{};          // the last commit's round
+    Round committed{};  // the last commit's round
     CheckpointPolicy::Size size{};
   };
 

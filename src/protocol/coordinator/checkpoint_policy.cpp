@@ -72,8 +72,11 @@ bool CheckpointPolicy::is_due(Size size, std::uint64_t unsaved_rounds) const {
 }
 
 bool CheckpointPolicy::is_due_between_windows(Size size) const {
-  return history_.since_commit >= cost_at_best(size) * (1 / max_share_of_run - 1) ||
-         is_due(size, UINT64_MAX);
+  return history_.since_commit >= affordable_interval(size) || is_due(size, UINT64_MAX);
+}
+
+bool CheckpointPolicy::is_due_for_log(Size size) const {
+  return history_.unsaved >= std::max<Seconds>(affordable_interval(size), Timeouts::worth_a_replay);
 }
 
 // A failure drops the checkpoint at the end of its window. If failures keep coming and windows are
@@ -100,15 +103,19 @@ Seconds CheckpointPolicy::cost_at_best(Size size) const {
   return std::min(cost(size), cost_at(size, 1 / best_bytes_per_second));
 }
 
+Seconds CheckpointPolicy::affordable_interval(Size size) const {
+  return cost_at_best(size) * (1 / max_share_of_run - 1);
+}
+
 // The time from one commit to asking for the next checkpoint.
 Seconds CheckpointPolicy::routine_interval(Size size, Seconds round_time) const {
   const Seconds cheap = cost(size) / usual_share_of_run;
-  const Seconds affordable = cost_at_best(size) * (1 / max_share_of_run - 1);
   // A checkpoint is asked for early enough to be committed within the minute. The slowest block has
   // to finish its round and catch up with the furthest, and only then does the saving begin.
   const Seconds latency = std::max(history_.latency, 2 * round_time + cost_at_best(size));
   const Seconds lead = Timeouts::checkpoint_interval / 12 + latency;
-  const Seconds timely = std::max<Seconds>(Timeouts::checkpoint_interval - lead, affordable);
+  const Seconds timely =
+      std::max<Seconds>(Timeouts::checkpoint_interval - lead, affordable_interval(size));
   // Any checkpoint is committed a round after it is asked for, at the soonest.
   const Seconds otherwise = std::min<Seconds>(cheap, 10 * Timeouts::checkpoint_interval);
   return std::min(timely, otherwise - std::min(round_time, otherwise / 20));

@@ -37,6 +37,9 @@ class CheckpointPolicy {
   // A checkpoint between windows saves little, and blocks do not wait for it, so it is due more
   // often.
   bool is_due_between_windows(Size size) const;
+  // Once the replay log is full, a death sends all blocks back. So while it is filling, a
+  // checkpoint is due as soon as the job can afford one.
+  bool is_due_for_log(Size size) const;
   // Returns false if windows are too long to wait for, or failures too frequent for one to finish.
   bool may_await_window(Size size) const;
   Seconds cost(Size size) const;
@@ -46,6 +49,7 @@ class CheckpointPolicy {
   Seconds routine_interval(Size size, Seconds round_time) const;
   std::optional<Seconds> interval_under_failures(Size size) const;
   Seconds cost_at_best(Size size) const;
+  Seconds affordable_interval(Size size) const;
 
   CheckpointHistory history_;
   double guessed_seconds_per_byte_;

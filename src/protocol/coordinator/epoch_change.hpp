@@ -37,6 +37,7 @@ struct EpochChange {
   std::vector<bool> evicted;  // by machine, even if it has been admitted again since
   Kind kind = Kind::replay;
   std::optional<Origin> origin;  // only with a rollback
+  bool places_anew = false;      // only with a rollback: no block need stay where it is
   bool loses_windows = false;    // in a job that slides: an evicted machine had some
   std::string why;               // the reasons, for the log
 };

@@ -65,7 +65,7 @@ void FailureDetector::on_answer(NodeInstanceId from) {
 }
 
 void FailureDetector::hear(PeerState& peer) {
-  if (peer.silent_at && !(peer.heartbeat && peer.heartbeat->worker_group)) {
+  if (is_away(peer) && !(peer.heartbeat && peer.heartbeat->worker_group)) {
     peer.returned_at = context_.now;
     if (!first_return_) first_return_ = context_.now;
   }
@@ -251,6 +251,12 @@ bool FailureDetector::is_any_connecting() const {
   });
 }
 
+// While the whole network is down no suspicion arrives, and so most members never become silent.
+bool FailureDetector::is_away(const PeerState& peer) const {
+  return peer.silent_at || (peer.first_probed_at && context_.now - *peer.first_probed_at >=
+                                                        context_.scaled_failure_timeout());
+}
+
 bool FailureDetector::has_just_returned(const PeerState& peer) const {
   return peer.returned_at && context_.now - *peer.returned_at < context_.timeouts().first_contact();
 }
@@ -259,7 +265,7 @@ std::vector<MachineId> FailureDetector::away(const View& view) const {
   std::vector<MachineId> away;
   for (const auto& [name, peer] : peers_) {
     if (peer.machine && view.member(*peer.machine).alive &&
-        (peer.silent_at || has_just_returned(peer)))
+        (is_away(peer) || has_just_returned(peer)))
       away.push_back(*peer.machine);
   }
   return away;

@@ -105,6 +105,7 @@ class FailureDetector {
  private:
   bool has_new_fleet_come() const;
   bool is_reached(const PeerState& peer) const;
+  bool is_away(const PeerState& peer) const;
   bool has_just_returned(const PeerState& peer) const;
   void hear(PeerState& peer);
   void probe_if_in_doubt(PeerState& peer);

@@ -7,6 +7,8 @@ namespace {
 constexpr std::size_t max_evictions_of_working_stores = 2;
 // A pause ends once no store has failed for this long, and other stores are tried no sooner.
 constexpr auto pause_lasts = 5 * Timeouts::disk_retry;
+// In this time every store that has failed is probed, and is given a new checkpoint to write.
+constexpr auto all_try_again = 5 * Timeouts::disk_retry / 2;
 
 }  // namespace
 
@@ -28,7 +30,7 @@ std::vector<MachineId> FullStores::review(std::span<const Machine> machines, con
     failing.push_back(machine.id);
     if (!machine.is_writable) refusing.emplace(machine.incarnation, machine.id);
   }
-  if (failing.empty()) return {};
+  if (failing.empty() || may_share_a_cause(machines, now)) return {};
   const bool is_result_waiting = job.is_finished || job.has_outputs;
   const bool is_size_to_blame = is_result_waiting &&
                                 working_stores_evicted_ >= max_evictions_of_working_stores &&
@@ -48,6 +50,22 @@ std::vector<MachineId> FullStores::review(std::span<const Machine> machines, con
     std::ranges::sort(pause_->machines);
   }
   return {};
+}
+
+// Stores that fail together are probably on one file system. They do not all notice at one moment
+// that it is full, or that it has room again. So each gets the time to try again before its blocks
+// go to the few that seem to work.
+bool FullStores::may_share_a_cause(std::span<const Machine> machines, Time now) {
+  const std::size_t failing = std::ranges::count(machines, true, &Machine::is_failing);
+  const std::size_t held_up = std::ranges::count_if(
+      machines, [](const Machine& one) { return one.is_failing && one.has_blocks; });
+  if (held_up > 1 && 2 * failing > machines.size()) most_failed_at_ = now;
+  if (failing == machines.size()) {
+    some_work_since_.reset();
+    return false;
+  }
+  if (!some_work_since_) some_work_since_ = now;
+  return most_failed_at_ && now - std::min(*most_failed_at_, *some_work_since_) < all_try_again;
 }
 
 // The refusals may have come from disks that were full one after another. So the result is tried on
@@ -76,6 +94,7 @@ void FullStores::count_working_stores(std::span<const Machine> machines) {
 }
 
 void FullStores::on_commit() {
+  some_work_since_.reset();
   evicted_.clear();
   working_stores_evicted_ = 0;
 }

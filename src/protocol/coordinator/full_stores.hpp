@@ -44,6 +44,7 @@ class FullStores {
     std::vector<MachineId> machines;
   };
 
+  bool may_share_a_cause(std::span<const Machine> machines, Time now);
   bool is_time_to_try_elsewhere(std::span<const Machine> machines, Time now) const;
   void count_working_stores(std::span<const Machine> machines);
 
@@ -53,6 +54,8 @@ class FullStores {
   Round slowest_;
   Time advanced_at_{};
   std::optional<Pause> pause_;
+  std::optional<Time> most_failed_at_;
+  std::optional<Time> some_work_since_;  // while others fail, and since the last commit
 };
 
 }  // namespace bw

@@ -154,21 +154,16 @@ bool has_room_on_a_late_member(const ClusterSnapshot& cluster) {
 void MembershipPolicy::on_record(const Record& before, const Record& after, Time now) {
   if (before.generation != after.generation) generation_began_at_ = now;
   if (before.counters.commits != after.counters.commits) full_stores_.on_commit();
-  if (!after.replayed) {
-    losses_in_replay_ = 0;
-  } else if (before.counters.recoveries != after.counters.recoveries) {
-    if (losses_in_replay_++ == 0) replay_began_at_ = now;
-  }
 }
 
 std::optional<EpochChange> MembershipPolicy::assess(const ClusterSnapshot& cluster,
                                                     const Situation& situation) {
-  if (cluster.total && !cluster.total->recovering) losses_in_replay_ = 0;
   awaits_second_store_ = false;
   if (!cluster.view.started() &&
       (awaits_other_side(cluster) || !may_start(cluster, cluster.now - generation_began_at_)))
     return std::nullopt;
-  if (!cluster.absences.settled) return std::nullopt;
+  if (outage_.is_worth_waiting(cluster, situation.unsaved) || !cluster.absences.settled)
+    return std::nullopt;
 
   EpochChange change(cluster.record);
   evict_dead(cluster, change);
@@ -186,9 +181,6 @@ std::optional<EpochChange> MembershipPolicy::assess(const ClusterSnapshot& clust
     change.roll_back("the operator asked to start again");
   } else if (is_replay_invalid(cluster)) {
     change.roll_back("the replay cannot be trusted");
-  } else if (is_replay_hopeless(situation.unsaved, cluster.now) &&
-             !change.lost_blocks(cluster.view.placement).empty()) {
-    change.roll_back("machines fail faster than their blocks can be replayed");
   }
   // The new epoch drops the checkpoint, and the next one begins afresh.
   if (is_checkpoint_stuck(cluster, situation.is_checkpoint_open))
@@ -204,17 +196,6 @@ bool MembershipPolicy::awaits_other_side(const ClusterSnapshot& cluster) {
   }
   if (!outnumbered_since_) outnumbered_since_ = cluster.now;
   return cluster.now - *outnumbered_since_ < cluster.settings.timeouts.wait_for_other_side();
-}
-
-// No checkpoint is committed until a replay has caught up, and each loss starts more blocks from
-// the last commit. If losses come sooner than that, only a rollback lets the job save anything. It
-// is chosen once the replay has taken as long as the work that a rollback throws away, and
-// as long as a quarantine, which ends the losses if one machine is their cause.
-bool MembershipPolicy::is_replay_hopeless(Seconds unsaved, Time now) const {
-  constexpr int min_losses = 3;
-  const Seconds replaying = now - replay_began_at_;
-  return losses_in_replay_ >= min_losses && replaying >= Timeouts::quarantine_after_losses &&
-         replaying >= unsaved - replaying;
 }
 
 void MembershipPolicy::evict_partitioned(const ClusterSnapshot& cluster, EpochChange& change) {

@@ -2,6 +2,7 @@
 
 #include "protocol/coordinator/full_stores.hpp"
 #include "protocol/coordinator/health_monitor.hpp"
+#include "protocol/coordinator/outage_watch.hpp"
 
 namespace bw {
 
@@ -38,18 +39,15 @@ class MembershipPolicy {
   void evict_partitioned(const ClusterSnapshot& cluster, EpochChange& change);
   void evict_full_stores(const ClusterSnapshot& cluster, Round slowest, EpochChange& change);
   bool is_checkpoint_stuck(const ClusterSnapshot& cluster, bool is_open) const;
-  bool is_replay_hopeless(Seconds unsaved, Time now) const;
 
   LinkMonitor& links_;
   Standings& standings_;
   FullStores full_stores_;
+  OutageWatch outage_;
   std::set<MachineId> refusing_replicas_;  // so that each refusal is counted once
   bool awaits_second_store_ = false;
   std::optional<Time> outnumbered_since_;
   Time generation_began_at_;
-  // The losses since the job last ran with no replay under way, and the time of the first.
-  int losses_in_replay_ = 0;
-  Time replay_began_at_{};
 };
 
 }  // namespace bw

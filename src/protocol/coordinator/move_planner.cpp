@@ -49,20 +49,6 @@ bool is_restoring(const ClusterSnapshot& cluster) {
   return cluster.total->recovering && (cluster.record.commit || cluster.record.replayed);
 }
 
-// Of the whole job: blocks move only at the end of their window, or else of their round.
-double share_until_checkpoint(const ClusterSnapshot& cluster) {
-  if (cluster.plan.has_windows())
-    return 1 / static_cast<double>(cluster.plan.decomposition.window_count());
-  const Round round = std::max(cluster.total->slowest.value_or(Round()), Round(1));
-  return cluster.total->fraction / static_cast<double>(round.value);
-}
-
-std::set<MachineId> machines_of(const Placement& placement) {
-  std::set<MachineId> machines;
-  for (const Placement::Range& range : placement.ranges) machines.insert(range.worker.machine);
-  return machines;
-}
-
 std::vector<StragglerDetector::Sample> straggler_samples(const ClusterSnapshot& cluster) {
   const View& view = cluster.view;
   std::vector<double> blocks(view.members.size());
@@ -85,47 +71,20 @@ void MovePlanner::observe(const ClusterSnapshot& cluster,
   if (std::exchange(recoveries_, recoveries) != recoveries) rebalancer_.on_recovery();
   burdens_.output_replicas = output_replicas;
   is_placed_anew(cluster) ? observe_windows(cluster) : observe_iterations(cluster);
-  if (is_placed_anew(cluster) || (cluster.total && !cluster.total->load))
-    observe_idle_machines(cluster);
+  forecaster_.observe(cluster, burdens_, checkpoints_.policy().history().run_time,
+                      commit_cost(cluster));
 }
 
 void MovePlanner::observe_windows(const ClusterSnapshot& cluster) {
-  if (speeds_.observe(cluster)) comparison_ = {};
-  if (!cluster.total || comparison_.epoch == cluster.view.epoch) return;
+  if (speeds_.observe(cluster)) compared_in_ = {};
+  if (!cluster.total || compared_in_ == cluster.view.epoch) return;
   burdens_.slowness = speeds_.slowness();
   if (speeds_.time_left() == Seconds()) return rebalancer_.observe_nothing(cluster.now);
-  compare_placements(cluster);
-  rebalancer_.expect(speeds_.time_left() * (comparison_.before - comparison_.after));
-}
-
-// Speeds are measured only from one checkpoint to the next, and those may be a minute apart. But
-// what a machine without blocks would gain can be told from the job's progress alone.
-void MovePlanner::observe_idle_machines(const ClusterSnapshot& cluster) {
-  if (!cluster.total) return;
-  const Epoch placed_in =
-      std::ranges::max(cluster.view.placement.ranges, {}, &Placement::Range::since).since;
-  const double fraction = cluster.total->fraction;
-  if (!mark_ || mark_->placed_in != placed_in || is_restoring(cluster))
-    mark_ = {placed_in, cluster.now, fraction};
-  if (placed_in == cluster.view.epoch || fraction <= mark_->fraction) return;
-  if (comparison_.epoch != cluster.view.epoch) compare_placements(cluster);
-  if (!comparison_.has_idle_machine) return;
-  const Seconds whole_job = (cluster.now - mark_->at) / (fraction - mark_->fraction);
-  const double left_after_move = std::max(1 - fraction - share_until_checkpoint(cluster), 0.0);
-  rebalancer_.expect(whole_job * left_after_move * (1 - comparison_.after / comparison_.before));
-}
-
-void MovePlanner::compare_placements(const ClusterSnapshot& cluster) {
-  const View& view = cluster.view;
-  std::vector<Capacity> present;
-  for (const auto& [machine, heartbeat] : cluster.heartbeats)
-    present.push_back(measured_capacity(view, machine, slowness()));
-  const std::vector<Capacity> wanted = capacities(cluster, view, cluster.record.health, burdens_);
-  const PlacementHints& hints = cluster.plan.hints;
-  const Placement better = place(cluster.block_count(), hints, wanted, view.epoch);
-  comparison_ = {view.epoch, time_for(view.placement, hints, present),
-                 time_for(better, hints, present) * time_after_over_predicted,
-                 !std::ranges::includes(machines_of(view.placement), machines_of(better))};
+  compared_in_ = cluster.view.epoch;
+  const Comparison times = compare_with_new_placement(
+      cluster, capacities(cluster, cluster.view, cluster.record.health, burdens_), slowness());
+  rebalancer_.expect(speeds_.time_left() *
+                     (times.present - times.anew * time_after_over_predicted));
 }
 
 void MovePlanner::observe_iterations(const ClusterSnapshot& cluster) {
@@ -149,15 +108,34 @@ void MovePlanner::observe_iterations(const ClusterSnapshot& cluster) {
 
 bool MovePlanner::move_pays(const ClusterSnapshot& cluster) const {
   if (!blocks_to_hand_over(cluster).empty()) return cluster.total && !cluster.total->finished;
-  const Seconds commit_cost = checkpoints_.policy().cost(
+  return forecaster_.course() == Course::move ||
+         rebalancer_.move_pays(commit_cost(cluster), cluster.now);
+}
+
+Seconds MovePlanner::commit_cost(const ClusterSnapshot& cluster) const {
+  return checkpoints_.policy().cost(
       checkpoints_.expected_size(checkpoint_size(cluster), cluster.plan.has_windows()));
-  return rebalancer_.move_pays(commit_cost, cluster.now);
+}
+
+std::optional<EpochChange> MovePlanner::roll_back(const ClusterSnapshot& cluster) const {
+  if (forecaster_.course() != Course::roll_back) return std::nullopt;
+  const Outlook& outlook = forecaster_.outlook();
+  EpochChange change(cluster.record);
+  change.places_anew = outlook.anew < 1;
+  change.roll_back(
+      outlook.set_back > outlook.thrown_away()
+          ? "machines fail faster than their blocks can be replayed"
+          : fmt::format("to place the blocks anew, which costs {:.1f} s and saves {:.1f} s",
+                        outlook.thrown_away().count(),
+                        outlook.to_checkpoint.count() * (1 - outlook.anew)));
+  return change;
 }
 
 void MovePlanner::move_blocks(const ClusterSnapshot& cluster, Record& next) {
   if (const BlockRanges blocks = blocks_to_hand_over(cluster); !blocks.empty())
     return hand_over(cluster, blocks, next);
   rebalancer_.on_move();
+  forecaster_.on_move();
   std::vector<float> costs(cluster.block_count());
   for (const auto& [machine, heartbeat] : cluster.heartbeats) {
     for (const auto [block, seconds] : heartbeat.costs) costs.at(block.value) = seconds;
@@ -166,8 +144,9 @@ void MovePlanner::move_blocks(const ClusterSnapshot& cluster, Record& next) {
   View moved = view;
   moved.epoch = moved.epoch + 1;
   const std::vector<Capacity> machines = capacities(cluster, moved, next.health, burdens_);
-  // Costs are measured only in a loop.
-  const bool has_costs = std::ranges::any_of(costs, [](float seconds) { return seconds > 0; });
+  // Costs are measured only in a loop, and again whenever a worker's blocks have changed.
+  const bool has_costs = cluster.total && cluster.total->load &&
+                         std::ranges::any_of(costs, [](float seconds) { return seconds > 0; });
   moved.placement =
       is_placed_anew(cluster) || !has_costs
           ? with_moves(view.placement, place_all(cluster.plan, machines, moved.epoch), moved.epoch)

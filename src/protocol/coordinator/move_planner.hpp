@@ -2,6 +2,7 @@
 
 #include "protocol/coordinator/checkpoint_driver.hpp"
 #include "protocol/coordinator/epoch_change.hpp"
+#include "protocol/coordinator/forecaster.hpp"
 #include "protocol/coordinator/rebalancer.hpp"
 #include "protocol/coordinator/speed_meter.hpp"
 #include "protocol/coordinator/straggler_detector.hpp"
@@ -9,9 +10,9 @@
 namespace bw {
 
 // Moves blocks that stay hot, sit on a slow or leaving machine, or could go to an idle one. It
-// feeds the Rebalancer and the StragglerDetector, and carries out what they decide. A move is the
-// same operation as a recovery: all blocks wait at a checkpoint, and the epoch that comes with its
-// commit restores some of them elsewhere.
+// feeds the Forecaster, the Rebalancer and the StragglerDetector, and carries out what they decide.
+// A move is the same operation as a recovery: all blocks wait at a checkpoint, and the epoch that
+// comes with its commit restores some of them elsewhere.
 //
 // Between two windows the blocks hold next to nothing. So a job that goes by windows is placed
 // anew, by the SpeedMeter's figures, as is one whose groups must be kept whole. Any other job
@@ -33,37 +34,28 @@ class MovePlanner {
   // to take at all. A replay needs nothing of that machine, so this evicts it instead.
   std::optional<EpochChange> evict_straggler(const ClusterSnapshot& cluster);
 
+  // Places all blocks anew by a rollback, if that ends the job sooner than waiting for a
+  // checkpoint.
+  std::optional<EpochChange> roll_back(const ClusterSnapshot& cluster) const;
+
   const Slowness& slowness() const { return burdens_.slowness; }
 
  private:
   void observe_iterations(const ClusterSnapshot& cluster);
   void observe_windows(const ClusterSnapshot& cluster);
-  void observe_idle_machines(const ClusterSnapshot& cluster);
-  void compare_placements(const ClusterSnapshot& cluster);
+  Seconds commit_cost(const ClusterSnapshot& cluster) const;
   void hand_over(const ClusterSnapshot& cluster, const BlockRanges& blocks, Record& next);
   bool is_about_to_shed_blocks(const Heartbeat& heartbeat) const;
 
   Host& host_;
   Standings& standings_;
   const CheckpointDriver& checkpoints_;
+  Forecaster forecaster_;
   Rebalancer rebalancer_;
   SpeedMeter speeds_;
   StragglerDetector stragglers_;
   Burdens burdens_;
-  // The time that a round takes as the blocks are placed, and as they could be; see time_for().
-  struct Comparison {
-    Epoch epoch;
-    double before = 0;
-    double after = 0;
-    bool has_idle_machine = false;  // that would be given blocks
-  } comparison_;
-  // How far the job had come when its blocks last began to run where they are now.
-  struct Mark {
-    Epoch placed_in;
-    Time at{};
-    double fraction = 0;
-  };
-  std::optional<Mark> mark_;
+  Epoch compared_in_;  // the last epoch whose placement was judged by the SpeedMeter's figures
   std::uint64_t recoveries_ = 0;
 };
 

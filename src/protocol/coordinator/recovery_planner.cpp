@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "protocol/coordinator/forecaster.hpp"
 #include "protocol/coordinator/health_monitor.hpp"
 #include "protocol/launches.hpp"
 #include "protocol/plan_state.hpp"
@@ -209,6 +210,8 @@ Record RecoveryPlanner::begin_epoch(const ClusterSnapshot& cluster, EpochChange 
   if (cluster.view.started() && (loses_work || evicts_a_sound_machine(cluster, change))) {
     next.counters.recoveries += change.kind == Kind::move ? 0 : 1;
     next.counters.blocks_moved += count_moved(cluster.view.placement, view.placement);
+  } else if (change.places_anew) {
+    next.counters.blocks_moved += count_moved(cluster.view.placement, view.placement);
   }
   note_quarantines(cluster, change.health);
   cluster.note_if_recorded(event_for(cluster, change.kind, loses_work), change.why);
@@ -219,7 +222,7 @@ Record RecoveryPlanner::begin_epoch(const ClusterSnapshot& cluster, EpochChange 
 
 Placement RecoveryPlanner::place_blocks(const ClusterSnapshot& cluster, const EpochChange& change,
                                         const BlockRanges& lost, const Burdens& burdens) const {
-  if (lost.empty() && !cluster.plan.slide) return cluster.view.placement;
+  if (lost.empty() && !cluster.plan.slide && !change.places_anew) return cluster.view.placement;
   const std::vector<Capacity> machines = capacities(cluster, change.view, change.health, burdens);
   const detail::Plan& plan = cluster.plan;
   // No block of a job that slides has a place of its own. This one range only says that the job has
@@ -227,9 +230,10 @@ Placement RecoveryPlanner::place_blocks(const ClusterSnapshot& cluster, const Ep
   if (plan.slide)
     return {{{cluster.every_block().front(), {machines.at(0).machine}, change.view.rolled_back}}};
   const Epoch epoch = change.view.epoch;
-  return count_blocks(lost) == cluster.block_count()
+  return change.places_anew || count_blocks(lost) == cluster.block_count()
              ? place_all(plan, machines, epoch)
-             : reassign(cluster.view.placement, lost, plan.hints, machines, epoch);
+             : reassign(cluster.view.placement, lost, plan.hints, machines, epoch,
+                        mean_backlog(cluster));
 }
 
 }  // namespace bw

@@ -8,6 +8,7 @@ namespace bw {
 
 void SpeedJudge::observe(const ClusterSnapshot& cluster) {
   constexpr std::uint32_t max_doublings = 5;
+  judge_losses(cluster);
   if (trial_ != 0 && cluster.now >= ends_at_) {
     trial_ = 0;
     next_at_ = cluster.now +
@@ -22,6 +23,27 @@ void SpeedJudge::observe(const ClusterSnapshot& cluster) {
   trial_ = context_.self.instance.value + ++trials_;  // unlike any of an earlier coordinator
   ++trials_in_vain_;
   ends_at_ = cluster.now + Timeouts::speed_trial;
+}
+
+// A machine that is busy, or whose link is, holds nobody up by losing packets. And if over a
+// quarter of the machines lose some, the fault is in the network that they share.
+void SpeedJudge::judge_losses(const ClusterSnapshot& cluster) {
+  constexpr float min_loss = 0.07F;
+  const auto loss_of = [&](const MemberHeartbeat& one) {
+    return (one.heartbeat.speeds.*device_).loss;
+  };
+  const std::size_t lossy = std::ranges::count_if(cluster.heartbeats, loss_of);
+  if (!cluster.total || lossy == 0 || 4 * lossy > cluster.heartbeats.size()) return;
+  for (const MemberHeartbeat& one : cluster.heartbeats) {
+    const std::string& name = one.heartbeat.node.name;
+    if (loss_of(one) < min_loss || !(one.heartbeat.speeds.*device_).has_waited ||
+        standings_.has_slow_io(name, cluster.now))
+      continue;
+    standings_.add({Incident::Kind::slow_io, name}, cluster.now);
+    context_.host.note(
+        Event::slow_io,
+        fmt::format("the link of {} loses {:.0f}% of its round trips", name, 100 * loss_of(one)));
+  }
 }
 
 // The usual speed is one that most members have reached, so the slowest need not be waited for.

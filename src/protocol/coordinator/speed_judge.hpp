@@ -6,7 +6,8 @@ namespace bw {
 
 // Holds the trials of links, or those of disks (messages/speed.hpp), and lowers the standing of a
 // machine that has asked for one and proves far slower than the usual machine. So a cluster that is
-// slow as a whole loses no machine.
+// slow as a whole loses no machine. A link that loses packets may pass a trial, and still hold up
+// every round by TCP's timeouts. So it is judged by its losses, in the same way.
 class SpeedJudge {
  public:
   SpeedJudge(NodeContext& context, Standings& standings, SpeedReport SpeedReports::*device)
@@ -17,6 +18,7 @@ class SpeedJudge {
 
  private:
   void judge(const ClusterSnapshot& cluster);
+  void judge_losses(const ClusterSnapshot& cluster);
 
   NodeContext& context_;
   Standings& standings_;

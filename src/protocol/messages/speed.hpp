@@ -16,6 +16,10 @@ struct SpeedReport {
   bool asks_for_trial = false;
   std::uint64_t trial = 0;  // the last that it has finished
   float bytes_per_second = 0;
+  // For a link: the share of its probes that were lately lost, and whether the machine and its link
+  // were idle for much of that time.
+  float loss = 0;
+  bool has_waited = false;
 
   friend bool operator==(const SpeedReport&, const SpeedReport&) = default;
 };

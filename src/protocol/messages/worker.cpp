@@ -13,6 +13,13 @@ bool is_news(const Progress& now, const Progress& before) {
   return key(now) != key(before);
 }
 
+void combine(Unsaved& total, const Unsaved& more) {
+  total.blocks += more.blocks;
+  total.stages += more.stages;
+  total.furthest = std::max(total.furthest, more.furthest);
+  total.seconds += more.seconds;
+}
+
 void combine(Progress& total, const Progress& more) {
   total.generation = std::min(total.generation, more.generation);
   if (more.slowest && (!total.slowest || more.slowest < total.slowest)) {
@@ -24,7 +31,9 @@ void combine(Progress& total, const Progress& more) {
   total.recovering = total.recovering || more.recovering;
   total.finished = total.finished && more.finished;
   total.can_replay = total.can_replay && more.can_replay;
+  total.is_log_filling = total.is_log_filling || more.is_log_filling;
   total.replay_invalid = total.replay_invalid || more.replay_invalid;
+  combine(total.unsaved, more.unsaved);
   total.state_bytes += more.state_bytes;
   total.read_seconds = std::max(total.read_seconds, more.read_seconds);
   if (total.load && more.load) {

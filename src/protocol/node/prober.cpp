@@ -11,6 +11,7 @@ constexpr int patience_in_delays = 4;
 // On each side of the ring: how many witnesses are wanted, and how far to go for them.
 constexpr std::size_t witnesses_wanted = 4;
 constexpr std::size_t max_reach = 16;
+constexpr std::uint32_t min_answers_to_count = 25;
 
 }  // namespace
 
@@ -43,6 +44,10 @@ void Prober::on_probe(const Probe& probe, bool is_datagram, Duration age) {
   // A path's first answer may be slow for reasons that do not come again.
   if (std::exchange(subject.has_answered, true))
     measure(std::max(waited_for(subject), is_datagram ? context_.now - probe.sent_at : 0s) - age);
+  if (is_datagram && subject.waiting_since) {
+    ++subject.answers;
+    subject.losses += probe.sent_at > *subject.waiting_since ? 1 : 0;
+  }
   subject.waiting_since.reset();
   subject.answered_at = std::max(subject.answered_at, arrived_at);
   subject.is_idle = probe.is_idle;
@@ -65,11 +70,30 @@ void Prober::tick(bool is_idle, Duration rest) {
   const Duration elapsed = context_.now - std::exchange(ticked_at_, context_.now);
   longest_delay_ *= 1 - Seconds(elapsed) / Timeouts::max_rtt;
   if (!subjects_.empty()) measure(elapsed - Timeouts::tick - rest);
+  count_losses(elapsed);
   choose_subjects();
   for (auto& [instance, subject] : subjects_) {
     report(subject, judge(subject));
     probe(subject);
   }
+}
+
+// A window goes on until enough probes have been answered. Losses must show in two in a row, by
+// which time the other machines have reported theirs.
+void Prober::count_losses(Duration elapsed) {
+  if (is_idle_) idle_in_window_ += elapsed;
+  window_ += elapsed;
+  if (window_ < Timeouts::loss_window) return;
+  std::vector<float> shares;
+  for (const auto& [instance, subject] : subjects_) {
+    if (subject.answers >= min_answers_to_count)
+      shares.push_back(static_cast<float>(subject.losses) / static_cast<float>(subject.answers));
+  }
+  if (shares.size() < 2) return;
+  const float before = std::exchange(loss_, std::ranges::min(shares));
+  has_waited_ = before > 0 && loss_ > 0 && 3 * idle_in_window_ > window_;
+  idle_in_window_ = window_ = {};
+  for (auto& [instance, subject] : subjects_) subject.answers = subject.losses = 0;
 }
 
 // A delay for which a machine may be evicted in any case was a failure, and says nothing of the

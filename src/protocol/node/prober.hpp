@@ -30,6 +30,9 @@ class Prober {
   bool is_urgent(NodeInstanceId node) const;
   // How long a silence must last before it cannot be put down to the delays that were seen lately.
   Duration patience() const;
+  // See SpeedReport::loss. It is that of the best path, so a lossy neighbor does not count.
+  float loss() const { return loss_; }
+  bool has_waited() const { return has_waited_; }
 
  private:
   struct Subject {
@@ -45,9 +48,14 @@ class Prober {
     Time probed_by_tcp_at{};
     Suspicion::Kind reported = Suspicion::Kind::withdrawn;
     Time reported_at{};
+    // In this window: the datagrams that have ended a wait, and how many of those answered a later
+    // probe than the first. So an outage counts as one loss, and a delay as none.
+    std::uint32_t answers = 0;
+    std::uint32_t losses = 0;
   };
 
   void measure(Duration delay);
+  void count_losses(Duration elapsed);
   void choose_subjects();
   void probe(Subject& subject);
   void report(Subject& subject, Suspicion::Kind kind);
@@ -65,6 +73,10 @@ class Prober {
   std::map<NodeInstanceId, Subject> subjects_;
   bool is_idle_ = false;
   Time ticked_at_{};
+  Duration window_{};
+  Duration idle_in_window_{};
+  float loss_ = 0;
+  bool has_waited_ = false;  // It is set only along with a loss, since each change is news.
   // The longest that an answer or a tick has lately been delayed, by a queue, by lost packets or
   // for want of a processor. It fades, to a third in the time for which congestion is remembered.
   Seconds longest_delay_{};

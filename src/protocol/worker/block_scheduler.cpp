@@ -3,9 +3,6 @@
 namespace bw {
 namespace {
 
-// A worker takes some blocks up to this many rounds ahead while others could run. Going further
-// gains little, and delays a checkpoint, which is taken at the furthest round of any block.
-constexpr std::uint64_t rounds_in_band = 16;
 // Fewer small blocks than this stay in the cache.
 constexpr std::size_t min_blocks_to_line_up = 128;
 
@@ -51,15 +48,16 @@ void BlockScheduler::enqueue(LocalBlock& block, bool is_urgent) {
     (block.is_catching_up ? catching_up_ : unloaded_).push_back(&block);
   } else if (is_urgent) {
     urgent_.push_back(&block);
-  } else if (!unloaded_.empty() && block.round >= blocks_.slowest() + rounds_in_band) {
+  } else if (!unloaded_.empty() &&
+             block.round >= blocks_.slowest() + (block.is_in_loop() ? band_ : RunAhead::max_band)) {
     // A block that never waits would keep the others from being loaded, and so the job from being
     // saved. They too may run that far at one go, which spares those that spill many trips to disk.
     far_ahead_.push_back(&block);
   } else {
     const bool is_in_step = block.round < in_step_until_ ||
                             (checkpoint_expected_at_ && block.round >= *checkpoint_expected_at_ &&
-                             block.round < *checkpoint_expected_at_ + rounds_in_band);
-    const std::uint64_t depth = is_in_step ? 0 : block.round.value % rounds_in_band;
+                             block.round < *checkpoint_expected_at_ + band_);
+    const std::uint64_t depth = is_in_step ? 0 : block.round.value & (band_ - 1);
     loaded_.push(block.round.value - depth, block.rank);
   }
 }
@@ -105,10 +103,6 @@ void BlockScheduler::wake_far_ahead() {
     block->queued = false;
     wake(*block);
   }
-}
-
-void BlockScheduler::keep_in_step(Round round) {
-  in_step_until_ = std::max(in_step_until_, round + rounds_in_band);
 }
 
 void BlockScheduler::expect_checkpoint() {

@@ -6,6 +6,7 @@
 
 #include "protocol/worker/block_table.hpp"
 #include "protocol/worker/rank_queue.hpp"
+#include "protocol/worker/run_ahead.hpp"
 
 namespace bw {
 
@@ -50,10 +51,10 @@ class BlockScheduler {
   void on_turn(Duration length) { are_turns_short_ = length < std::chrono::microseconds(10); }
   std::span<LocalBlock* const> lined_up() const { return {lined_up_.data(), lined_up_count_}; }
 
-  // For some rounds after this one, no block runs ahead: the earliest round goes first in queue 3,
-  // and queue 4 is served before it. In a grid with windows that is so from the start.
-  void keep_in_step(Round round);
-
+  // In queue 3, a block goes ahead of others only within a band of this many rounds, which must be
+  // a power of two. The blocks of a grid with windows are always in step: the earliest round goes
+  // first, and queue 4 is served before queue 3.
+  void set_band(std::uint64_t rounds) { band_ = rounds; }
   // Keeps in step for some rounds after the furthest block's, but the others may still run ahead to
   // it.
   void expect_checkpoint();
@@ -85,6 +86,7 @@ class BlockScheduler {
   std::set<std::pair<std::uint32_t, LocalBlock*>> waiting_for_turn_;
   const LocalBlock* has_turn_ = nullptr;
   std::vector<LocalBlock*> parked_;
+  std::uint64_t band_ = RunAhead::max_band;
   Round in_step_until_;
   std::optional<Round> checkpoint_expected_at_;
 };

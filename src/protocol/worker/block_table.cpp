@@ -30,6 +30,7 @@ void BlockTable::on_epoch(const Placement& placement, WorkerId self, Epoch known
 void BlockTable::index_blocks(Round next) {
   unloaded_count_ = std::ranges::count(blocks_, false, &LocalBlock::loaded);
   finished_count_ = std::ranges::count(blocks_, Phase::finished, &LocalBlock::phase);
+  rounds_worked_ = 0;
   by_id_.clear();
   count_by_round_ = ByRound<std::uint32_t>(next);
   if (blocks_.empty()) return;
@@ -42,6 +43,7 @@ void BlockTable::index_blocks(Round next) {
     by_id_[block.id.value - first_.value] = &block;
     while (count_by_round_.end() <= block.round) count_by_round_.push_back(0);
     ++count_by_round_[block.round];
+    rounds_worked_ += block.round.value - (block.phase >= Phase::prepared ? 0 : 1);
   }
 }
 

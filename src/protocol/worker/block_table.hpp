@@ -30,11 +30,17 @@ class BlockTable {
 
   // These change a block's phase, and keep the counts below up to date.
   void mark_loaded(LocalBlock& block);
+  void mark_prepared(LocalBlock& block) {
+    block.phase = LocalBlock::Phase::prepared;
+    ++rounds_worked_;
+  }
   void advance(LocalBlock& block);  // to the start of its next round
   void mark_finished(LocalBlock& block);
 
   std::size_t unloaded_count() const { return unloaded_count_; }
   std::size_t finished_count() const { return finished_count_; }
+  // The sum, over the blocks, of the last round in which each has done its own work.
+  std::uint64_t rounds_worked() const { return rounds_worked_; }
   bool all_finished() const { return finished_count_ == blocks_.size(); }
   // The earliest round that any block is in.
   Round slowest() const { return count_by_round_.first(); }
@@ -53,6 +59,7 @@ class BlockTable {
   std::vector<LocalBlock*> by_id_;  // indexed from `first_`
   std::size_t unloaded_count_ = 0;
   std::size_t finished_count_ = 0;
+  std::uint64_t rounds_worked_ = 0;
   ByRound<std::uint32_t> count_by_round_;  // from the slowest block's round on
 };
 

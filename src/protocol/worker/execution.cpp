@@ -28,13 +28,18 @@ void Execution::rewind_sequence(const LocalBlock& block, Round slowest) {
   });
 }
 
+bool Execution::is_log_filling() const {
+  return env_.settings.recovery == Recovery::replay &&
+         (!replay.covers(env_.committed()) || log_bytes_ > env_.settings.log_budget_bytes / 2);
+}
+
 void Execution::trim_history(Round slowest) {
   if (!sequence) return;
   sequence->forget_before(slowest);
   const Round earliest = replay.covers(env_.committed()) ? env_.committed() + 1 : slowest;
-  const std::size_t bytes = replay.bytes() + broadcasts.bytes() + sequence->bytes_from(earliest);
+  log_bytes_ = replay.bytes() + broadcasts.bytes() + sequence->bytes_from(earliest);
   const bool has_room =
-      env_.host.has_room_for_log(bytes) && bytes <= env_.settings.log_budget_bytes;
+      env_.host.has_room_for_log(log_bytes_) && log_bytes_ <= env_.settings.log_budget_bytes;
   if (replay.log_mode() == Replay::LogMode::logging) {
     if (env_.settings.recovery == Recovery::replay) {
       if (has_room) return;

@@ -41,6 +41,7 @@ struct alignas(64) LocalBlock {
   std::unique_ptr<SpilledValues> spilled_values;  // null until it has had any
 
   bool loaded() const { return phase > Phase::unloaded; }
+  bool is_in_loop() const { return load.iteration_seconds.has_value(); }  // or has been in one
   bool has_its_envelopes() const { return mailbox.count(round) >= expected; }
   // Whether it waits for the envelopes of that round, and they have all come.
   bool has_all_it_awaits_of(Round of) const {

@@ -26,7 +26,8 @@ std::optional<Time> ProgressReporter::report() {
 
   const bool is_urgent = std::exchange(is_urgent_, false) || is_news(progress_, reported_);
   // A new cost counts as progress, since a slow worker's slowest block may not move for a second.
-  const bool has_progressed = progress_.slowest != reported_.slowest || load_meter_.has_news();
+  const bool has_progressed = progress_.slowest != reported_.slowest || load_meter_.has_news() ||
+                              count_unsaved_stages() != reported_.unsaved.stages;
   if (!is_urgent && !has_progressed) return std::nullopt;
   const Time now = env_.host.now();
   if (!is_urgent && now < reported_at_ + Timeouts::worker_progress_interval)
@@ -36,6 +37,7 @@ std::optional<Time> ProgressReporter::report() {
   if (!execution_) progress_.state_bytes = 0;
   if (running && now >= next_size_sample_) sample_state_size();
   progress_.load = measure_load();
+  progress_.unsaved = measure_unsaved();
   load_meter_.on_reported();
   reported_ = progress_;
   reported_at_ = now;
@@ -53,6 +55,7 @@ void ProgressReporter::update_status(bool settled) {
   progress_.recovering = !settled;
   progress_.finished = settled && blocks_.all_finished();
   progress_.can_replay = !execution_ || execution_->replay.covers(env_.committed());
+  progress_.is_log_filling = execution_ && execution_->is_log_filling();
   progress_.replay_invalid = execution_ && execution_->replay.status() == Replay::Status::invalid;
   progress_.failure = execution_ ? execution_->executor.failure() : std::nullopt;
   progress_.spill_error = is_halted(execution_) ? "" : spiller_.lasting_error();
@@ -75,6 +78,21 @@ std::optional<Load> ProgressReporter::measure_load() const {
     load->iterations_left = execution_->sequence->iterations_left(furthest);
   }
   return load;
+}
+
+std::uint64_t ProgressReporter::count_unsaved_stages() const {
+  if (env_.window != nullptr || !can_run(execution_)) return 0;
+  const std::size_t loaded = env_.commit ? 0 : blocks_.size() - blocks_.unloaded_count();
+  return blocks_.rounds_worked() - blocks_.size() * env_.committed().value + loaded;
+}
+
+Unsaved ProgressReporter::measure_unsaved() const {
+  Unsaved unsaved{.blocks = blocks_.size(), .stages = count_unsaved_stages()};
+  if (unsaved.stages == 0) return unsaved;
+  const Round furthest = std::max(execution_->furthest, env_.committed());
+  unsaved.furthest = furthest.value - env_.committed().value + (env_.commit ? 0 : 1);
+  unsaved.seconds = Seconds(run_ahead_.time_since_commit()).count();
+  return unsaved;
 }
 
 // Measures a few blocks without copying them, so that the coordinator can tell what a checkpoint

@@ -14,7 +14,7 @@ class ProgressReporter {
   ProgressReporter(const WorkerEnvironment& env, const BlockTable& blocks,
                    const BlockScheduler& scheduler, std::optional<Execution>& execution,
                    const Spiller& spiller, const Router& router, CheckpointWriter& checkpoints,
-                   LoadMeter& load_meter, MergeSampler& merge_sampler)
+                   LoadMeter& load_meter, MergeSampler& merge_sampler, const RunAhead& run_ahead)
       : env_(env),
         blocks_(blocks),
         scheduler_(scheduler),
@@ -23,7 +23,8 @@ class ProgressReporter {
         router_(router),
         checkpoints_(checkpoints),
         load_meter_(load_meter),
-        merge_sampler_(merge_sampler) {}
+        merge_sampler_(merge_sampler),
+        run_ahead_(run_ahead) {}
 
   // Sends a report if one is due. Returns when to call this again if one has been put off.
   std::optional<Time> report();
@@ -44,6 +45,8 @@ class ProgressReporter {
  private:
   void update_status(bool settled);
   std::optional<Load> measure_load() const;
+  std::uint64_t count_unsaved_stages() const;
+  Unsaved measure_unsaved() const;
   void sample_state_size();
 
   const WorkerEnvironment& env_;
@@ -55,6 +58,7 @@ class ProgressReporter {
   CheckpointWriter& checkpoints_;
   LoadMeter& load_meter_;
   MergeSampler& merge_sampler_;
+  const RunAhead& run_ahead_;
 
   Progress progress_;
   Progress reported_;

@@ -23,6 +23,8 @@ void RoundWorker::on_node_message(ToWorker message) {
   } else if (auto* restored = std::get_if<Restored>(&message)) {
     receiver_.on_restored(std::move(*restored));
     if (runner_.make_room()) receiver_.acknowledge();
+  } else if (const auto* slowest = std::get_if<Slowest>(&message)) {
+    if (run_ahead_.on_slowest(slowest->round)) scheduler_.wake_parked();
   } else if (sender_.on_written(std::get<Written>(message).bytes)) {
     scheduler_.wake_parked();
   }
@@ -34,6 +36,7 @@ void RoundWorker::on_config(WorkerConfig config) {
   // Only a restart takes a commit back, and that begins an epoch.
   BW_REQUIRE(config.view || (config.commit ? config.commit->round : Round()) >= env_.committed());
   const bool is_new_generation = config.generation != env_.generation;
+  if (config.commit && config.commit->round != env_.committed()) run_ahead_.on_commit();
   env_.generation = config.generation;
   env_.commit = config.commit;
   env_.schedules = std::move(config.schedules);
@@ -80,7 +83,10 @@ void RoundWorker::on_epoch(std::shared_ptr<const View> view) {
   exchanger_.on_epoch();
   preconnector_.on_epoch();
 
-  if (!keeps_a_block) execution_.reset();
+  if (!keeps_a_block) {
+    execution_.reset();
+    run_ahead_.on_restart();
+  }
   if (blocks_.size() == 0) return;
   if (keeps_a_block) {
     router_.begin_replay(known);

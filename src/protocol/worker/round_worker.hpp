@@ -47,6 +47,7 @@ class RoundWorker {
   Spiller spiller_{env_.plan, env_.settings, env_.host, env_.host.spill_host()};
   BlockTable blocks_{env_.plan};
   BlockScheduler scheduler_{blocks_};
+  RunAhead run_ahead_{env_};
   LoadMeter load_meter_{env_, blocks_};
   MergeSampler merge_sampler_{env_, blocks_};
   std::optional<Execution> execution_;  // empty while the worker has no blocks
@@ -55,11 +56,11 @@ class RoundWorker {
   Preconnector preconnector_{env_, blocks_};
   StateReceiver receiver_{env_, blocks_, scheduler_, execution_};
   CheckpointWriter checkpoints_{env_, blocks_, execution_, sender_};
-  ProgressReporter reporter_{env_,    blocks_,      scheduler_,  execution_,    spiller_,
-                             router_, checkpoints_, load_meter_, merge_sampler_};
+  ProgressReporter reporter_{env_,    blocks_,      scheduler_,  execution_,     spiller_,
+                             router_, checkpoints_, load_meter_, merge_sampler_, run_ahead_};
   BlockRunner runner_{env_,       blocks_,   scheduler_,   execution_,  router_,
                       exchanger_, receiver_, checkpoints_, load_meter_, merge_sampler_,
-                      emitter_,   spiller_,  reporter_};
+                      emitter_,   spiller_,  reporter_,    run_ahead_};
 };
 
 }  // namespace bw

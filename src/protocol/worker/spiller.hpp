@@ -24,6 +24,7 @@ class Spiller {
   // Spills until memory is no longer short, nothing is left to spill, or the disk fails.
   void make_room(std::span<LocalBlock> blocks, const Guard& guard);
 
+  bool has_spilled() const { return written_bytes_ > 0; }
   bool must_wait_for_peers() const {
     return spill_host_ != nullptr && spill_host_->must_wait_for_peers();
   }

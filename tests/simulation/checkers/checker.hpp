@@ -58,6 +58,7 @@ std::unique_ptr<Checker> check_restores(const Truth& truth);  // bounded memory:
 std::unique_ptr<Checker> check_garbage(const Truth& truth);   // bounded disks
 std::unique_ptr<Checker> check_staging(const Truth& truth);   // the same, beside the outputs
 std::unique_ptr<Checker> check_recovery(const Truth& truth);  // faults cost no more than they must
+std::unique_ptr<Checker> check_pace(const Truth& truth);      // in time, too
 std::unique_ptr<Checker> check_notices(const Truth& truth);   // and notices cost nothing
 std::unique_ptr<Checker> check_notes(const Truth& truth);     // the log is true
 std::unique_ptr<Checker> check_launches(const Truth& truth);  // no work of two launches is mixed
@@ -69,6 +70,7 @@ inline std::vector<std::unique_ptr<Checker>> make_checkers(const Truth& truth) {
   std::vector<std::unique_ptr<Checker>> checkers;
   checkers.push_back(check_lineages(truth));
   checkers.push_back(check_notices(truth));
+  if (truth.scenario.is_timed) checkers.push_back(check_pace(truth));
   if (truth.job.plan.slide) {
     for (const auto make : {check_seams, check_segments}) checkers.push_back(make(truth));
   }

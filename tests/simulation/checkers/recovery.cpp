@@ -21,7 +21,8 @@ class Recoveries : public Checker {
       if (member.alive && !view.find_alive(member.worker_group.incarnation)) evicted(member);
     }
     if (view.rolled_back != old.rolled_back) {
-      expect(may_roll_back(*before), "a rollback where a replay would do");
+      expect(may_roll_back(*before) || lightens_busiest_worker(old, view),
+             "a rollback where a replay would do");
       return;
     }
     if (view.epoch == old.epoch || truth_.job.plan.slide) return;
@@ -77,6 +78,20 @@ class Recoveries : public Checker {
     const bool has_one_bad_machine = struck.size() == 1 && is_defect(struck.front());
     if (callback_crashes() || !(only_deaths() || has_one_bad_machine)) return;
     expect(is_victim(member), "{} was evicted though nothing happened to it", member.node.name);
+  }
+
+  // Promise 113: a job also rolls back if that gives work to machines which have too little. It
+  // then ends sooner, which checkers/pace.cpp holds it to.
+  bool lightens_busiest_worker(const View& old, const View& view) const {
+    const auto most_blocks = [](const View& of) {
+      std::map<WorkerId, std::uint32_t> blocks;
+      for (const Placement::Range& range : of.placement.ranges)
+        blocks[range.worker] += range.blocks.size();
+      return std::ranges::max(blocks | std::views::values);
+    };
+    return !truth_.job.plan.slide && !old.placement.ranges.empty() &&
+           !view.placement.ranges.empty() && old.count_alive() == view.count_alive() &&
+           6 * most_blocks(view) <= 5 * most_blocks(old);
   }
 
   bool may_roll_back(const Record& before) const {

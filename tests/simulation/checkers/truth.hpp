@@ -27,6 +27,7 @@ class Truth : public Observer {
     return before.start_over && !(before.start_over == StartOver::on_machines_left &&
                                   before.commit && may_redo() && before.launch == after.launch);
   }
+  Duration cost_of_callback() const;  // at most
   History history_with(const Rolls& rolls) const;
   std::vector<Round> rounds_of(const History& history) const;
 

@@ -7,6 +7,7 @@ namespace bw::sim {
 
 // Makes each of the plan's callbacks show itself to the world's observers, and take up to `cost`.
 void watch(detail::Plan& plan, World& world, Duration cost);
+inline Seconds mean_cost(Duration cost) { return Seconds(cost / 4 + cost) / 2; }
 
 class RealMischief : public Mischief {
  public:

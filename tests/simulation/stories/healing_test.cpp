@@ -57,7 +57,7 @@ struct Healing : Observer {
 
 // TCP waits ever longer between its tries, so a stalled connection may time out after the healing.
 TEST(Healing, AConnectionTimesOutOnlyAfterTheRollback) {
-  struct : Healing {
+  struct LateTimeout : Healing {
     using Healing::Healing;
 
     void on_rollback() override {
@@ -74,9 +74,16 @@ TEST(Healing, AConnectionTimesOutOnlyAfterTheRollback) {
     }
 
     int broken = 0;
-  } healing(8s);
-  healing.run();
-  EXPECT_GT(healing.broken, 0);
+  };
+  // In some seeds the machines return one by one, and each is replayed instead.
+  int seeds_with_a_timeout = 0;
+  for (std::uint64_t seed = 1; seed <= 10; ++seed) {
+    SCOPED_TRACE(seed);
+    LateTimeout healing(8s);
+    healing.run(seed);
+    seeds_with_a_timeout += healing.broken > 0 ? 1 : 0;
+  }
+  EXPECT_GT(seeds_with_a_timeout, 0);
 }
 
 // The machines that are cut off may last have read the status of the job's first moment, in which

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "pace.hpp"
 #include "run.hpp"
 
 namespace bw::sim {
@@ -69,6 +70,31 @@ TEST(SlowIo, SoDoesASlowDisk) {
   Story story("slow-disk", {1});
   EXPECT_EQ(story.verdicts, std::set<std::string>{"the disk of m1"});
   story.expect_relieved(1);
+}
+
+// Returns the machines that end with blocks, if the first `lossy` of 8 lose a tenth of their
+// datagrams. Connections lose nothing here, so the last machine's pace makes the others wait.
+std::set<std::string> left_with_blocks(std::size_t lossy, double pace) {
+  Scenario scenario = paced_scenario(loop_job(40, 0), 8, 8, 20s);
+  scenario.is_timed = false;
+  sim::Run run(scenario, false);
+  run.world().machines.back().pace = pace;
+  for (std::size_t machine = 0; machine < lossy; ++machine)
+    run.world().machines[machine].datagrams_lost_percent = 10;
+  const RunResult result = run.finish();
+  EXPECT_FALSE(result.violation) << result.violation->text;
+  const View& view = *run.world().ledger.record()->view;
+  std::set<std::string> names;
+  for (const Placement::Range& range : view.placement.ranges)
+    names.insert(view.member(range.worker.machine).node.name);
+  return names;
+}
+
+TEST(SlowIo, ALossyMachineLosesItsBlocksOnlyIfItWaitsAndIsWorseThanTheOthers) {
+  EXPECT_EQ(left_with_blocks(1, 2),
+            (std::set<std::string>{"m1", "m2", "m3", "m4", "m5", "m6", "m7"}));
+  EXPECT_EQ(left_with_blocks(1, 1).size(), 8);
+  EXPECT_EQ(left_with_blocks(8, 2).size(), 8);
 }
 
 TEST(SlowIo, NobodyIsBlamedIfMostLinksAreSlow) {

@@ -89,18 +89,5 @@ TEST(Story, BlocksLeaveASlowMachineBetweenWindows) {
   }
 }
 
-// Each replay would take 20 s, and the next machine dies after 5 s.
-TEST(Story, AReplayThatDeathsKeepProlongingGivesWayToARollback) {
-  Scenario scenario = scenario_of(2, 40s, 10, 12);
-  for (std::size_t machine = 2; machine < 10; ++machine) {
-    scenario.faults.push_back(
-        {.kind = "fail-silent", .wait = machine == 2 ? 20s : 5s, .machine = machine, .lasts = 1h});
-  }
-  sim::Run run(scenario, false);
-  const RunResult outcome = run.finish();
-  EXPECT_FALSE(outcome.violation) << outcome.violation->text;
-  EXPECT_TRUE(outcome.events.contains("replay") && outcome.events.contains("rollback"));
-}
-
 }  // namespace
 }  // namespace bw::sim

@@ -35,6 +35,12 @@ struct Listener : WorkerHost {
   Time time{};
 };
 
+// The worker has all of the job's blocks, so it is told its own slowest round.
+void report(Worker& worker, const Listener& host) {
+  worker.flush();
+  worker.on_node_message(Slowest{host.progress.slowest.value_or(Round())});
+}
+
 TEST(Story, AWorkerKeepsToItsLimitAfterRelayingAValueFromBeyondIt) {
   Job<int> job(RunOptions{}, Grid{.blocks = 2});
   job.load([](const Block&) { return 0; }, Rereadable{});
@@ -110,7 +116,7 @@ TEST(Story, ABlockThatNeverWaitsDoesNotKeepTheOthersFromBeingLoaded) {
   Worker worker(detail::plan_of(job), Settings{}, IncarnationId(1), 0, host);
   worker.on_node_message(
       WorkerConfig{view_of_one_worker(IncarnationId(1), 4), Generation(1), std::nullopt, {}, {}});
-  while (furthest < Round(200) && worker.step(std::chrono::milliseconds(1))) worker.flush();
+  while (furthest < Round(200) && worker.step(std::chrono::milliseconds(1))) report(worker, host);
   EXPECT_GE(host.progress.slowest.value(), Round(150));
 }
 
@@ -127,6 +133,26 @@ TEST(Story, SuchBlocksStillRunManyRoundsAtATime) {
   while (worker.step(std::chrono::milliseconds(1))) worker.flush();
   ASSERT_EQ(turns.size(), 8 * 24);
   EXPECT_LE(std::unique(turns.begin(), turns.end()) - turns.begin(), 8 * 2);
+}
+
+// The slowest block is on another machine, and stays in its first round. Each round here takes 0.4
+// s.
+TEST(Story, AWorkerRunsAheadOfTheJobOnlyForSomeSeconds) {
+  Listener host;
+  Job<int> job(RunOptions{}, Grid{.blocks = 4});
+  job.load([](const Block&) { return 0; }, Rereadable{});
+  job.repeat(1000, [&] { job.each([&](int&) { host.time += 100ms; }); });
+  Worker worker(detail::plan_of(job), Settings{}, IncarnationId(1), 0, host);
+  worker.on_node_message(
+      WorkerConfig{view_of_one_worker(IncarnationId(1), 4), Generation(1), std::nullopt, {}, {}});
+  while (worker.step(1ms)) worker.flush();
+  EXPECT_GE(host.time, Timeouts().run_ahead());
+  EXPECT_LE(host.time, Timeouts().run_ahead() + 1200ms);
+
+  const Time held_at = host.time;
+  worker.on_node_message(Slowest{Round(5)});
+  while (worker.step(1ms)) worker.flush();
+  EXPECT_EQ(host.time - held_at, 5 * 400ms);
 }
 
 // Four blocks that need nothing of each other, on one worker. Each callback takes two seconds.
@@ -146,7 +172,7 @@ struct SlowCallbacks : testing::Test {
     Worker worker(detail::plan_of(job), Settings{}, IncarnationId(1), 0, host);
     worker.on_node_message(WorkerConfig{
         view_of_one_worker(IncarnationId(1), blocks), Generation(1), std::nullopt, {}, checkpoint});
-    for (; steps > 0 && worker.step(std::chrono::milliseconds(1)); --steps) worker.flush();
+    for (; steps > 0 && worker.step(std::chrono::milliseconds(1)); --steps) report(worker, host);
     worker.flush();
   }
 

@@ -28,6 +28,7 @@ class Machine {
   int cannot_write_ledger = 0;  // except for the status
   int cannot_reach_lasting_place = 0;
   int blocks_datagrams = 0;
+  std::uint32_t datagrams_lost_percent = 0;  // each way, in place of the network's if that is less
   int slow_link = 0;  // a trickle of bytes always arrives, and no large pong gets through in time
   bool is_given_word = false;  // its next node is started with --unchanged
   std::uint32_t slowness = 1;  // it is overloaded: callbacks take this many times as long

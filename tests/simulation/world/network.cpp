@@ -109,7 +109,10 @@ void Network::send_datagram(Process& from, Machine& to, Action arrive) {
   const Hardware& hardware = world_.hardware;
   ++from.traffic.datagrams;
   from.machine.processor.charge(world_.now(), hardware.costs.packet);
-  if (datagram_random_.below(100) < hardware.datagrams_lost_percent) return;
+  if (datagram_random_.below(100) <
+      std::max({hardware.datagrams_lost_percent, from.machine.datagrams_lost_percent,
+                to.datagrams_lost_percent}))
+    return;
   world_.timeline.after(delay(datagram_random_) + to.queue,
                         [this, &from, &to, arrive = std::move(arrive)] {
                           if (from.machine.blocks_datagrams > 0 || to.blocks_datagrams > 0) return;

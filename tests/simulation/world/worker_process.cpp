@@ -73,7 +73,14 @@ void WorkerProcess::hear(ToWorker message) {
     } else if (const auto* restored = std::get_if<Restored>(&message)) {
       world_.tell(&Observer::on_restore_heard, *this, *restored);
     }
-    handle([&] { worker_.on_node_message(std::move(message)); });
+    // As in the runtime, a configuration that has waited for a callback is answered before the
+    // next.
+    const bool has_waited =
+        std::holds_alternative<WorkerConfig>(message) && world_.now() <= busy_until_;
+    handle([&] {
+      worker_.on_node_message(std::move(message));
+      if (has_waited) worker_.flush();
+    });
   });
 }
 

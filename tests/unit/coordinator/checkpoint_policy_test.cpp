@@ -158,7 +158,7 @@ TEST(CheckpointDriver, AsksDuringAReplayAndStopsAwaitingWindowsIfFailuresRecur) 
     policy.on_running(since_commit);
     policy.on_failure();
     CheckpointDriver driver(0s, policy);
-    driver.consider({.has_windows = true, .has_replayed = true, .size = megabytes(3)},
+    driver.consider({.has_windows = true, .size = megabytes(3)},
                     {.slowest = Round(4), .recovering = true});
     EXPECT_TRUE(driver.is_open());
     return driver.checkpoint();
@@ -176,16 +176,17 @@ TEST(CheckpointDriver, OpensACheckpointOnlyWhenOneIsWantedAndPossible) {
     Checkpoint expected;
   };
   const Progress under_way{.slowest = Round(4)};
-  for (const Row& row :
-       std::vector<Row>{{{}, under_way, {}},
-                        {{.can_save = false, .urgent = true}, under_way, {Stage::never}},
-                        {{.required = true}, {}, {Stage::asking}},
-                        {{.required = true}, {.finished = true}, {}},
-                        {{.urgent = true}, under_way, {.stage = Stage::asking, .urgent = true}},
-                        {{.to_move = true}, under_way, {.stage = Stage::asking, .hold = true}},
-                        {{.at_risk = true}, under_way, {Stage::asking}},
-                        {{.at_risk = true, .committed = Round(4)}, under_way, {}},
-                        {{.at_risk = true}, {.slowest = Round(4), .recovering = true}, {}}}) {
+  for (const Row& row : std::vector<Row>{
+           {{}, under_way, {}},
+           {{.can_save = false, .urgent = true}, under_way, {Stage::never}},
+           {{.required = true}, {}, {Stage::asking}},
+           {{.required = true}, {.finished = true}, {}},
+           {{.urgent = true}, under_way, {.stage = Stage::asking, .urgent = true}},
+           {{.to_move = true}, under_way, {.stage = Stage::asking, .hold = true}},
+           {{.at_risk = true}, under_way, {Stage::asking}},
+           {{.at_risk = true, .committed = Round(4)}, under_way, {}},
+           {{.at_risk = true}, {.slowest = Round(4), .recovering = true}, {Stage::asking}},
+           {{.at_risk = true}, {.slowest = Round(0), .recovering = true}, {}}}) {
     CheckpointDriver driver(0s, CheckpointPolicy({}, guess));
     driver.consider(row.situation, row.total);
     EXPECT_EQ(driver.checkpoint(), row.expected);

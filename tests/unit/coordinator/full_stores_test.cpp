@@ -31,6 +31,17 @@ class FullStoresTest : public testing::Test {
   Time now{};
 };
 
+TEST_F(FullStoresTest, StoresThatFailTogetherGetTimeToRecoverTogether) {
+  job.is_finished = false;
+  for (FullStores::Machine& machine : machines) machine.is_failing = true;
+  EXPECT_EQ(stores.review(machines, job, now += 1min), Ids());
+  for (std::size_t index = 0; index < 7; ++index) {
+    machines[index].is_failing = false;
+    EXPECT_EQ(stores.review(machines, job, now += 400ms), Ids());
+  }
+  EXPECT_EQ(stores.review(machines, job, now += 3s), Ids{MachineId(7)});
+}
+
 TEST_F(FullStoresTest, AResultThatThreeWorkingStoresRefusePausesTheJob) {
   EXPECT_TRUE(refuse(0, true));
   EXPECT_TRUE(refuse(1, true));
