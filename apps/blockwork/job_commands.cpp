@@ -8,7 +8,9 @@
 #include "job/pool_dir.hpp"
 #include "job/program_dir.hpp"
 #include "job/sequence_dir.hpp"
+#include "launcher/existing_outputs.hpp"
 #include "launcher/gate.hpp"
+#include "launcher/own_finish.hpp"
 #include "status/status.hpp"
 #include "storage/permissions.hpp"
 
@@ -154,8 +156,18 @@ int resume(const Words& words) {
   // Gets a job going whose commit cannot be used; there is no gain to measure. It is off because
   // all saved work is lost. Give it when a pause or a refusal says to (journal/operators.md).
   app.add_flag("--from-start", handover.from_start, "drop the commit and load the input again");
+  std::set<std::string> stopped;
+  app.add_option("--stopped", stopped,
+                 "your word that this machine, which fell silent in `finish`, will not wake")
+      ->type_name("NAME")
+      ->allow_extra_args(false);
   add_unchanged_flag(app);
+  add_same_jobs_flag(app);
   add_any_order_flag(app);
+  // RunOptions::exist_ok says why it is off.
+  app.add_flag_callback(
+      "--exist-ok", [] { setenv(bw::exist_ok_variable, "1", 1); },
+      "pass the appends whose parts are there already");
   parse(app, words);
 
   const bw::JobDir dir = dir_to_resume(path);
@@ -178,8 +190,8 @@ int resume(const Words& words) {
   }
   refuse_if_running(
       bw::JobDir(job.first_node ? bw::fs::path(handover.node->dir) : bw::program_dir_of(dir, job)));
-  if (handover.node && !handover.node->name.empty())
-    handover.ticket = bw::draw_ticket_for(*handover.node, handover.from_start);
+  bw::note_stopped_machines(bw::JobDir(handover.resume_dir), stopped);
+  if (handover.node && !handover.node->name.empty()) bw::draw_tickets(handover);
   setenv(bw::hash_seed_variable, job.hash_seed.c_str(), /*replace=*/1);
   become_job(handover, job.executable, job.command);
 }
@@ -208,7 +220,8 @@ int restart(const Words& words) {
   if (status.state != bw::JobState::paused) {
     throw bw::BadInput(fmt::format("the job is {}, not paused", name_of(status.state)));
   }
-  if (status.missing.empty() && !status.no_room.empty() && !status.awaits_word) {
+  if (status.awaits_room_for_copy() ||
+      (status.missing.empty() && !status.no_room.empty() && !status.awaits_word)) {
     throw bw::BadInput("a restart would not help, since " + status.no_room);
   }
   const bw::Record& paused = status.record.value();

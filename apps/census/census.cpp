@@ -96,8 +96,9 @@ void add_input_options(CLI::App& app, bw::ModelOptions& input) {
   app.add_option("--mask", input.mask, "a variable that is missing or 0 on land");
   // ModelOptions and JoinOptions say why these are off, and when to give them.
   app.add_flag("--zero-is-land", input.zero_is_land, "a cell where u and v are zero is land");
-  app.add_flag("--land-is-marked", input.land_is_marked,
-               "all land is missing or masked, so patches of one value are water");
+  app.add_flag(
+      "--land-is-marked", input.land_is_marked,
+      "all land is missing or masked, so patches of one value are water, as are values past 500");
   app.add_flag("--measure-by-index", input.measure_by_index,
                "a measured value counts for the cell that has its indices, wherever it lies");
   app.add_flag("--ignore-dates", input.ignore_dates,
@@ -286,6 +287,7 @@ class PlannedCensus : public Census {
       if (request_.synthetic || one.catalog.empty()) continue;
       appender_.prepare(outputs_.back(), outputs_.size() - 1, input_);
     }
+    appender_.refuse_existing_part(now, options);
     plan_ = declare_plan(config_, outputs_, basis_);
   }
 
@@ -317,7 +319,9 @@ class PlannedCensus : public Census {
     return plan_.catalogs(result);
   }
 
-  bool are_outputs_ahead() const override { return appender_.are_outputs_ahead(); }
+  void refuse_if_extended(const bw::RunOptions& options) const override {
+    appender_.refuse_if_extended(options);
+  }
 
  private:
   CensusConfig configure(const bw::RunOptions& options) const {
@@ -358,6 +362,7 @@ void run(const Request& request, bw::RunOptions options, Headers headers) {
   census->complete(options);
   const bw::detail::Running running(census->plan());
   bw::detail::launch(census->plan(), options, std::bind_front(&Census::finish, census.get()));
+  census->refuse_if_extended(options);
 }
 
 }  // namespace

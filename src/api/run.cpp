@@ -4,6 +4,7 @@
 #include <fmt/ranges.h>
 #include <unistd.h>
 
+#include <blockwork/detail/appending.hpp>
 #include <blockwork/detail/earlier_outputs.hpp>
 #include <blockwork/detail/pool.hpp>
 #include <blockwork/detail/publisher_role.hpp>
@@ -12,6 +13,7 @@
 
 #include "check/check.hpp"
 #include "job/failed_start.hpp"
+#include "job/job_names.hpp"
 #include "job/printed_text.hpp"
 #include "job/program_dir.hpp"
 #include "job/stop_signals.hpp"
@@ -152,7 +154,7 @@ Result run_in_turn(const detail::Plan& plan, const RunOptions& options, const Fi
   if (plan.outputs.empty() && !options.finish_may_change_outputs)
     run_alone = [&] { result = run_job(plan, for_this_machine_alone(options), finish, {}); };
   const std::optional<Bytes> saved =
-      sequence.take_turn(identity, plan.outputs, run, plan, run_alone);
+      sequence.take_turn(identity, plan.outputs, run, plan, options, run_alone);
   if (sequence.has_ended()) sequence.exit_as_the_leader_did();
   if (result) return std::move(*result);
   if (plan.stands_in) return {};
@@ -174,11 +176,18 @@ void leave_to_pool_if_asked(const detail::Plan& plan, const RunOptions& options)
   static std::atomic<bool> has_launched = false;
   const bool is_first = !has_launched.exchange(true);
   const bool is_client = detail::is_for_pool(options);
-  if (!plan.is_closed && (is_client || Handover::from_environment().pool)) {
+  const bool uses_pool = is_client || Handover::from_environment().pool;
+  if (uses_pool && !plan.is_self_contained) {
     throw BadInput(
         "this job runs code that its fingerprint may not cover, and a pool's machines do not see "
         "what was set in this process. If it takes nothing from elsewhere, say so with "
-        "job.self_contained(), or self_contained=True in a call of the library");
+        "job.self_contained(), or self_contained=True in a call of the library" +
+        std::string(plan.lacks_name() ? ". A job in C++ also needs job.name(...)" : ""));
+  }
+  if (uses_pool && plan.lacks_name()) {
+    throw BadInput(
+        "a machine that joins a pool runs the program anew, and finds each job by its name: give "
+        "this one job.name(...)");
   }
   if (!is_client) return;
   if (!is_first || options.command.empty()) {
@@ -236,6 +245,7 @@ Result detail::launch(const Plan& plan, const RunOptions& options, const Finish&
     check_outputs(plan, options);
     return second(plan, options, finish).value_or(Result());
   }
+  NameInUse name(plan.name, options);
   std::optional<Result> result;
   try {
     if (options.check) {
@@ -253,7 +263,9 @@ Result detail::launch(const Plan& plan, const RunOptions& options, const Finish&
     if (options.json) print_failure(error.what());
     throw;
   }
+  name.keep();
   if (!result) std::exit(0);  // what follows run() is for the one machine that has the result
+  note_read_by_program(provenance_of(plan, options).inputs);
   return std::move(*result);
 }
 
