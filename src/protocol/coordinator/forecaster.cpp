@@ -44,6 +44,18 @@ double share_until_checkpoint(const ClusterSnapshot& cluster, Round reached, dou
   return fraction / static_cast<double>(std::max(reached, Round(1)).value);
 }
 
+// A coordinator that took over during a replay has not seen how far the job had come. The last
+// heartbeats of the machines that have no blocks to replay still show it.
+Round furthest_of_any_machine(const ClusterSnapshot& cluster) {
+  Round furthest;
+  for (const Member& member : cluster.view.members) {
+    const std::optional<Heartbeat>& heartbeat = cluster.detector.of(member).heartbeat;
+    if (member.alive && heartbeat)
+      furthest = std::max(furthest, heartbeat->progress.slowest.value_or(Round()));
+  }
+  return furthest;
+}
+
 std::set<MachineId> machines_of(const Placement& placement) {
   std::set<MachineId> machines;
   for (const Placement::Range& range : placement.ranges) machines.insert(range.worker.machine);
@@ -108,6 +120,7 @@ void Forecaster::follow_record(const ClusterSnapshot& cluster) {
   if (before.recoveries != record.counters.recoveries) {
     outlook_.vain_moves = 0;
     outlook_.vain_rollbacks += std::exchange(has_chosen_rollback_, false) ? 1 : 0;
+    if (!setback_) reached_ = std::max(reached_, furthest_of_any_machine(cluster));
     setback_ = {setback_ ? setback_->first : cluster.now, cluster.now};
   }
   if (!record.replayed) setback_.reset();
@@ -118,9 +131,10 @@ void Forecaster::follow_record(const ClusterSnapshot& cluster) {
 }
 
 void Forecaster::follow_progress(const Progress& total) {
-  if (!total.slowest || total.slowest < reached_) return;
+  if (!total.slowest) return;
+  fraction_ = std::max<double>(fraction_, total.fraction);
+  if (total.slowest < reached_) return;
   reached_ = *total.slowest;
-  fraction_ = total.fraction;
   setback_.reset();
 }
 
