@@ -2,6 +2,7 @@
 
 #include <array>
 #include <blockwork/ids.hpp>
+#include <blockwork/tiles.hpp>
 #include <cstdint>
 #include <initializer_list>
 #include <memory>
@@ -69,6 +70,9 @@ struct Grid {
   // For an axis, the first cell of every block after the first. By default, sizes are near equal.
   std::vector<std::vector<std::int64_t>> boundaries{};
   std::optional<Windows> windows{};
+  // No block lies in two tiles, so the blocks along the rows are a multiple of the tiles' count,
+  // and by default that count. Links, ghosts and labels cross the joins.
+  std::optional<Tiles> tiles{};
 };
 
 // A grid divided into blocks. Immutable, and cheap to copy.

@@ -1,6 +1,7 @@
 #include <fmt/format.h>
 
 #include <blockwork/algorithms/halo.hpp>
+#include <blockwork/detail/tile_map.hpp>
 #include <blockwork/io/map_layout.hpp>
 
 namespace bw {
@@ -65,6 +66,7 @@ Box with_halo(const Box& bounds, const Halo& halo) {
 template <ValueType T>
 void read_with_halo(const Field& field, const Grid& grid, const Box& box, T fill,
                     std::span<T> cells) {
+  detail::refuse_tiles(grid, "a halo that is read from the input");
   std::vector<Image> images = images_of(box, grid);
   std::int64_t covered = 0;
   for (const Image& image : images) covered += image.cells.cells();
@@ -96,6 +98,7 @@ void read_with_halo(const Field& field, const Grid& grid, const Box& box, T fill
 
 std::optional<detail::HaloFold> detail::fold_in_halo(const Field& field, std::size_t number,
                                                      const Grid& grid, const Halo& halo) {
+  refuse_tiles(grid, "a halo that is read from the input");
   if (!field.variable()) return std::nullopt;
   const Variable& variable = *field.variable();
   const bool is_stated = number < halo.fold.size();

@@ -2,6 +2,7 @@
 #include <fmt/ranges.h>
 
 #include <algorithm>
+#include <blockwork/detail/tile_map.hpp>
 #include <blockwork/errors.hpp>
 #include <blockwork/grid.hpp>
 #include <numeric>
@@ -47,9 +48,12 @@ void fill_defaults(Grid& grid) {
   if (axes == 0) throw BadInput("the grid has no axes: give its cells, its blocks or both");
   if (grid.boundaries.empty()) grid.boundaries.resize(axes);
   check_axes("boundaries", grid.boundaries.size(), axes);
+  if (grid.tiles && axes < 2)
+    throw BadInput("a grid of tiles needs two axes, for rows and columns");
   if (grid.blocks.size() == 0) {
     grid.blocks = filled(axes, 1);
     for (int axis = 0; axis < axes; ++axis) grid.blocks[axis] += std::ssize(grid.boundaries[axis]);
+    if (grid.tiles && grid.boundaries[axes - 2].empty()) grid.blocks[axes - 2] = grid.tiles->count;
   }
   check_axes("blocks", grid.blocks.size(), axes);
   check_counts("blocks", grid.blocks, max_blocks);
@@ -110,6 +114,23 @@ void check_windows(const Grid& grid) {
   }
   if (max_block_cells && grid.cells[axis] / *max_block_cells > max_blocks) {
     throw BadInput(fmt::format("there would be over {} windows: make them longer", max_blocks));
+  }
+}
+
+void check_tiles(const Grid& grid) {
+  const int y = grid.cells.size() - 2;
+  if (grid.periodic[y] || grid.periodic[y + 1] || (grid.windows && grid.windows->axis >= y)) {
+    throw BadInput(
+        "the rows and columns of tiles can neither be periodic nor have windows: join the sides "
+        "that meet, and take windows along another axis");
+  }
+  const detail::TileMap map(grid);
+  for (std::int64_t row = map.rows(); row < grid.cells[y]; row += map.rows()) {
+    if (std::ranges::binary_search(grid.boundaries[y], row)) continue;
+    throw BadInput(fmt::format(
+        "a block would lie in two tiles: give a multiple of {} blocks along axis {}, or boundaries "
+        "at each multiple of {}",
+        map.tiles().count, y, map.rows()));
   }
 }
 
@@ -192,6 +213,7 @@ Decomposition::Decomposition(Grid grid) {
   fill_defaults(grid);
   for (int axis = 0; axis < grid.cells.size(); ++axis) divide_axis(grid, axis);
   if (grid.windows) check_windows(grid);
+  if (grid.tiles) check_tiles(grid);
   declared_ = divided_ = std::make_shared<const Grid>(std::move(grid));
   const std::optional<Windows>& windows = declared_->windows;
   if (windows && windows->max_block_cells) {

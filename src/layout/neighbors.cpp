@@ -1,7 +1,9 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <blockwork/detail/tile_map.hpp>
 #include <blockwork/errors.hpp>
+#include <blockwork/ghosts.hpp>
 #include <blockwork/links.hpp>
 #include <blockwork/serialize.hpp>
 
@@ -47,10 +49,26 @@ void for_each_neighbor(const Decomposition& decomposition, BlockId block,
   }
 }
 
+// Blocks of tiles need not line up, so they are adjacent if a ghost layer of one cell has any of
+// the other's cells.
+Links adjacent_on_tiles(const Decomposition& decomposition, Neighbors neighbors,
+                        const std::vector<int>& axes) {
+  Grid window = decomposition.grid();
+  if (const std::optional<Windows> windows = std::exchange(window.windows, std::nullopt)) {
+    const int axis = windows->axis;
+    window.cells[axis] = window.blocks[axis] = decomposition.blocks()[axis];
+    window.boundaries[axis].clear();
+  }
+  for (int axis = 0; axis < decomposition.axes(); ++axis)
+    window.ghost[axis] = axes.empty() || std::ranges::count(axes, axis) > 0 ? 1 : 0;
+  return detail::GhostSwap(Decomposition(window), neighbors).links();
+}
+
 }  // namespace
 
 std::vector<Neighbor> neighbors_of(const Decomposition& decomposition, BlockId block,
                                    Neighbors neighbors, const std::vector<int>& axes) {
+  detail::refuse_tiles(decomposition.grid(), "a list of neighbors by their directions");
   std::vector<Neighbor> found;
   for_each_neighbor(decomposition, block, steps_to_neighbors(decomposition, neighbors, axes),
                     [&](BlockId id, const Coords& step) {
@@ -62,6 +80,7 @@ std::vector<Neighbor> neighbors_of(const Decomposition& decomposition, BlockId b
 Links Links::adjacent(const Decomposition& decomposition, Neighbors neighbors,
                       const std::vector<int>& axes) {
   const std::vector<Coords> steps = steps_to_neighbors(decomposition, neighbors, axes);
+  if (decomposition.grid().tiles) return adjacent_on_tiles(decomposition, neighbors, axes);
   const auto targets_of = [decomposition, steps](BlockId block) {
     std::vector<BlockId> targets;
     targets.reserve(steps.size());

@@ -9,6 +9,7 @@
 namespace bw::components {
 
 // The directions across the fold come after those of the settings, one for each column of blocks.
+// So do those across the joins of tiles, whose runs are compared in the same way.
 inline bool crosses_fold(const Border& border, const Settings& settings) {
   return border.direction >= settings.directions.size();
 }

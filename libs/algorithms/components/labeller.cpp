@@ -158,11 +158,13 @@ ComponentOptions detail::with_breaks_of(const Field* field, const Decomposition&
   if (field == nullptr || !field->variable()) return options;
   check_field_fits(*field, decomposition);
   const std::optional<int> axis = options.track_axis;
-  add_holes(options.breaks, *field->variable(), decomposition.grid(), axis);
-  const MapLayout maps = checked_map_layout(*field->variable(), decomposition.grid(),
-                                            options.fold_is_edge || options.fold);
-  maps.add_holes(options.breaks, decomposition.axes());
-  if (maps.fold) options.fold = maps.fold;
+  if (!decomposition.grid().tiles) {  // whose joins say which cells are neighbors
+    add_holes(options.breaks, *field->variable(), decomposition.grid(), axis);
+    const MapLayout maps = checked_map_layout(*field->variable(), decomposition.grid(),
+                                              options.fold_is_edge || options.fold);
+    maps.add_holes(options.breaks, decomposition.axes());
+    if (maps.fold) options.fold = maps.fold;
+  }
   if (!axis || *axis < 0 || *axis >= field->shape().size()) return options;
   if (const auto gaps = gaps_along(*field->variable(), *axis)) {
     std::ranges::copy(*gaps, std::back_inserter(options.breaks[*axis]));

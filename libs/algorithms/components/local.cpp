@@ -5,6 +5,7 @@
 
 #include "algorithms/components/fold_sides.hpp"
 #include "algorithms/components/overlaps.hpp"
+#include "algorithms/components/tile_sides.hpp"
 #include "algorithms/components/zones.hpp"
 
 namespace bw::components {
@@ -131,7 +132,7 @@ class SideFinder {
     }
   }
 
-  // The same for a side across the fold, which has its runs already. Call it after add().
+  // The same for a side across a fold or a join, which has its runs already. Call it after add().
   void adopt(Side side, bool is_exit, std::span<const std::uint32_t> set_of,
              std::vector<bool>& on_border) {
     if (side.runs.empty()) return;
@@ -277,6 +278,9 @@ LocalComponents label_runs(std::span<LabelRun> runs, const RunLayout& layout, Bl
   FoldSides on_fold = find_fold_sides(runs, layout, block, settings);
   for (Side& exit : on_fold.exits) sides.adopt(std::move(exit), true, sets.set_of, on_border);
   sides.adopt(std::move(on_fold.entry), false, sets.set_of, on_border);
+  TileSides on_joins = find_tile_sides(runs, layout, block, settings);
+  for (Side& exit : on_joins.exits) sides.adopt(std::move(exit), true, sets.set_of, on_border);
+  for (Side& entry : on_joins.entries) sides.adopt(std::move(entry), false, sets.set_of, on_border);
 
   std::vector<std::uint32_t> component_of(sets.sets, none);
   std::uint32_t kept = 0;

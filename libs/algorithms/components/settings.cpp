@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "algorithms/components/tile_sides.hpp"
+
 namespace bw::components {
 namespace {
 
@@ -19,11 +21,19 @@ void check_fold(const Grid& grid, const Fold& fold, const ComponentOptions& opti
   }
 }
 
+void check_tiles(const Grid& grid, const ComponentOptions& options) {
+  if (options.connectivity > 1) detail::refuse_tiles(grid, "a connectivity above 1");
+  if (options.fold || options.track_axis >= grid.cells.size() - 2) {
+    throw BadInput("the rows and columns of tiles can have neither a fold nor tracks along them");
+  }
+}
+
 void check(const Decomposition& decomposition, const ComponentOptions& options) {
   const Grid& grid = decomposition.grid();
   if (options.connectivity < 1) {
     throw BadInput(fmt::format("connectivity must be 1 or more, not {}", options.connectivity));
   }
+  if (grid.tiles) check_tiles(grid, options);
   if (options.fold) check_fold(grid, *options.fold, options);
   if (options.ways < 2) throw BadInput("labelling needs `ways` of 2 or more");
   if (const std::optional<int> axis = options.track_axis) {
@@ -71,6 +81,12 @@ std::vector<Step> steps_along(const std::vector<bool>& may_change, int max_chang
 Settings::Settings(Decomposition decomposition_, const ComponentOptions& options_, Regroup regroup_)
     : decomposition(std::move(decomposition_)), options(options_), regroup(std::move(regroup_)) {
   check(decomposition, options);
+  if (const Grid& grid = decomposition.grid(); grid.tiles) {
+    joins = routes_across_joins(decomposition);
+    const std::int64_t rows = detail::TileMap(grid).rows();
+    for (std::int64_t tile = 1; tile < grid.tiles->count; ++tile)
+      options.breaks[decomposition.axes() - 2].push_back(tile * rows);
+  }
   for (std::vector<std::int64_t>& breaks : options.breaks) {
     std::ranges::sort(breaks);
     breaks.erase(std::ranges::unique(breaks).begin(), breaks.end());

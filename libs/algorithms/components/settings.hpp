@@ -23,6 +23,7 @@
 // 5. sliding_tracks.cpp  In a job that slides, each window is then linked to the one before.
 
 #include <blockwork/algorithms/connected_components.hpp>
+#include <blockwork/detail/tile_map.hpp>
 
 #include "algorithms/components/runs.hpp"
 
@@ -67,6 +68,7 @@ struct Settings {
   // The forward steps that cross a border between blocks. Each pair of neighboring cells is found
   // once, by the block that such a step leads to.
   std::vector<Step> directions;
+  std::optional<detail::TileRoutes> joins;  // on a grid of tiles: see tile_sides.hpp
 };
 
 using SharedSettings = std::shared_ptr<const Settings>;

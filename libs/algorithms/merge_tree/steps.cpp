@@ -1,6 +1,8 @@
 // The rounds of a merge tree. Each block sweeps its cells and swaps faces with its neighbors. Then
 // the contracted graphs go up a hierarchy of groups, and the final branches come down again.
 
+#include <blockwork/detail/tile_map.hpp>
+
 #include "algorithms/block_groups.hpp"
 #include "sweep.hpp"
 
@@ -102,6 +104,7 @@ MergeTreeSteps::MergeTreeSteps(const Decomposition& decomposition, PersistenceOp
     : decomposition_(decomposition),
       options_(std::move(options)),
       group_shapes_(choose_group_shapes(decomposition)) {
+  detail::refuse_tiles(decomposition.grid(), "a merge tree");
   if (decomposition.grid().windows) {
     throw BadInput("a merge tree spans the whole grid, so the grid cannot have windows");
   }

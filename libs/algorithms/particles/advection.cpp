@@ -5,6 +5,7 @@
 #include <fmt/format.h>
 
 #include <blockwork/algorithms/particles.hpp>
+#include <blockwork/detail/tile_map.hpp>
 #include <numbers>
 
 #include "axis.hpp"
@@ -37,6 +38,7 @@ std::int64_t wrapped(std::int64_t cell, std::int64_t length) {
 }
 
 Flow checked(Flow flow, const Decomposition& blocks, const AdvectOptions& options) {
+  detail::refuse_tiles(blocks.grid(), "a particle");
   if (blocks.axes() != 3 || blocks.blocks()[time_axis] != 1 || blocks.grid().windows ||
       blocks.grid().periodic[time_axis]) {
     throw BadInput(
