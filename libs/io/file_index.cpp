@@ -79,7 +79,8 @@ std::string why_meaningless(const VariableInfo& variable) {
 std::string why_unreadable(const VariableInfo& variable) {
   if (!is_number(variable.type))
     return "does not hold integers, float32 or float64; convert it to one of those";
-  if (variable.shape.size() > max_axes && surplus_axes(variable).empty()) {
+  if (variable.shape.size() > max_axes && surplus_axes(variable).empty() &&
+      !has_merged_axes(variable)) {
     return fmt::format("has {} axes, and at most {} can be read", variable.shape.size(), max_axes);
   }
   if (std::ranges::any_of(variable.shape, [](std::int64_t length) { return length < 0; }) ||
@@ -114,9 +115,13 @@ Storage storage_for(const VariableInfo& variable, bool swapped, DefaultFill defa
   Storage storage;
   storage.unreadable = why_unreadable(variable);
   if (!storage.unreadable.empty()) return storage;
-  storage.shape = variable.shape.empty()
-                      ? Coords{1}
-                      : Coords(without_axes(variable.shape, surplus_axes(variable)));
+  if (has_merged_axes(variable)) {
+    set_merged_shape(storage, variable.shape);
+  } else {
+    storage.shape = variable.shape.empty()
+                        ? Coords{1}
+                        : Coords(without_axes(variable.shape, surplus_axes(variable)));
+  }
   storage.extent = storage.chunk_shape = storage.shape;
   for (int axis = 0; axis < storage.shape.size(); ++axis) {
     storage.chunk_shape[axis] = std::max<std::int64_t>(storage.shape[axis], 1);
@@ -139,6 +144,9 @@ void check_chunk_shape(Storage& storage) {
   } else if (!storage.codecs.empty() &&
              bytes * growth_by(storage.codecs) >= max_compressed_chunk_bytes) {
     storage.unreadable = "has compressed chunks of 4 GiB or more; store it in smaller ones";
+  } else if (storage.merged &&
+             std::ranges::count(storage.codecs, Codec::Kind::transpose, &Codec::kind) > 0) {
+    storage.unreadable = "has five axes, and chunks that are transposed; store them in C order";
   }
 }
 

@@ -5,6 +5,7 @@
 
 #include "io/codecs.hpp"
 #include "io/input_file.hpp"
+#include "io/merged_axes.hpp"
 
 namespace bw::io {
 
@@ -25,7 +26,8 @@ struct Hdf5BTree {
   std::int64_t base = 0;  // of all addresses in the file
   std::uint64_t root = 0;
   std::int64_t max_children = 0;
-  std::vector<int> surplus_axes{};  // which its keys have too: see description.hpp
+  std::vector<int> surplus_axes{};     // which its keys have too: see description.hpp
+  std::optional<MergedAxes> merged{};  // which they have apart
 };
 
 // Chunks that are found through one of the indexes that came with HDF5 1.10.
@@ -40,10 +42,11 @@ struct Hdf5NewIndex {
   Kind kind{};
   std::int64_t base = 0;
   std::uint64_t address = 0;
-  std::uint64_t chunk_bytes = 0;     // where the index does not say
-  std::uint32_t skipped_codecs = 0;  // of a single chunk
-  Coords strides;                    // between the numbers of adjacent chunks, along each axis
-  std::vector<int> surplus_axes{};   // which the keys of its tree have too
+  std::uint64_t chunk_bytes = 0;       // where the index does not say
+  std::uint32_t skipped_codecs = 0;    // of a single chunk
+  Coords strides;                      // between the numbers of adjacent chunks, along each axis
+  std::vector<int> surplus_axes{};     // which the keys of its tree have too
+  std::optional<MergedAxes> merged{};  // which they have apart
 };
 
 // The chunks that were written, by rising number.
@@ -69,7 +72,8 @@ struct ZarrChunks {
   char separator = '.';
   bool is_scalar = false;
   std::optional<Shards> shards;
-  std::vector<int> surplus_axes{};  // which its keys have too: see description.hpp
+  std::vector<int> surplus_axes{};     // which its keys have too: see description.hpp
+  std::optional<MergedAxes> merged{};  // which they have apart
 };
 
 // What the value with which NetCDF fills cells by default is, if there is no `_FillValue`. Zarr has
@@ -96,7 +100,8 @@ struct Storage {
   // The files of a Zarr store from which the above was read, as they then were: documents, and the
   // chunks of cells that are in memory. One that was absent has no stamp.
   std::vector<std::pair<std::string, std::optional<FileStamp>>> metadata;
-  bool is_consolidated = false;  // The array's own documents have not been read.
+  bool is_consolidated = false;      // The array's own documents have not been read.
+  std::optional<MergedAxes> merged;  // of a variable of five axes
 };
 
 // All that inspecting a file finds. Its size does not depend on the number of chunks, whose index
@@ -112,6 +117,8 @@ struct FileIndex {
   std::vector<VariableInfo> variables;
   std::vector<Storage> storage;  // for each variable
   bool is_stretch = false;       // It stands for several files: see stretch.hpp.
+  // Other files that say how this one is read, as they then were.
+  std::vector<std::pair<std::string, FileStamp>> companions{};
 };
 
 // The steps that all formats share in describing a variable.

@@ -17,6 +17,7 @@
 #include "io/coordinates.hpp"
 #include "io/forked.hpp"
 #include "io/formats/formats.hpp"
+#include "io/formats/mitgcm.hpp"
 #include "io/formats/zarr_chunks.hpp"
 #include "io/input_packings.hpp"
 #include "io/missing_values.hpp"
@@ -51,6 +52,11 @@ FileIndex inspect_netcdf(const InputFile& file) try {
   throw;
 }
 
+FileIndex inspect_file(const InputFile& file) {
+  std::optional<FileIndex> raw = inspect_mitgcm(file);
+  return raw ? std::move(*raw) : inspect_netcdf(file);
+}
+
 // Nothing says whether a URL names a file or a store, so the likelier is tried first. A web server
 // may answer for a store's directory with a page, or with a refusal.
 FileIndex inspect_remote(const std::string& url) {
@@ -60,7 +66,7 @@ FileIndex inspect_remote(const std::string& url) {
   try {
     const auto file = url.ends_with('/') ? nullptr : InputFile::open_if_present(url);
     if (!file) refuse(url, "cannot be read: there is no such object or Zarr store");
-    return inspect_netcdf(*file);
+    return inspect_file(*file);
   } catch (const BadInput&) {
     try {
       if (std::optional<FileIndex> store = is_likely_zarr ? std::nullopt : inspect_zarr(url))
@@ -76,7 +82,7 @@ FileIndex inspect_header(const std::string& path) {
   const std::shared_ptr<const InputFile> file = InputFile::open_and_cache(path);
   if (!file) refuse_unknown_scheme(path);
   if (!file) refuse(path, "cannot be read: No such file or directory");
-  if (!file->is_directory()) return inspect_netcdf(*file);
+  if (!file->is_directory()) return inspect_file(*file);
   std::optional<FileIndex> store = inspect_zarr(path);
   if (!store) refuse(path, "is a directory, but not a Zarr store; name the files in it");
   return std::move(*store);
@@ -145,6 +151,7 @@ FileIndex completed(FileIndex header, std::size_t files) {
   in_parallel(index->variables.size(), threads, [&](std::size_t i) {
     const VariableInfo& variable = index->variables[i];
     Storage& storage = index->storage[i];
+    reserve_for_tiles(storage);
     const bool is_axis = variable.dimensions == std::vector{variable.name};
     if (is_axis || may_be_time(index->variables, variable)) read_coordinate(index, i);
     storage.is_auxiliary_coordinate = is_auxiliary_coordinate(*index, variable);

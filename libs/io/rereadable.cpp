@@ -57,6 +57,7 @@ void InputList::add(const FileIndex& file, std::size_t variable) {
       files_.emplace_hint(files_.end(), one.path, one.stamp);
   } else if (directory.empty()) {
     files_[file.path] = file.version.stamp;
+    files_.insert(file.companions.begin(), file.companions.end());
   } else {
     arrays_[{directory, file.opening}] = {&file, variable};
   }

@@ -93,18 +93,23 @@ Supplier Supplier::computed(const std::function<Cells(const Box&)>& compute,
 DataFile supplied_file(std::string name, Attributes attributes,
                        std::vector<SuppliedVariable> variables) {
   FileIndex header{.path = std::move(name), .attributes = std::move(attributes)};
-  Suppliers suppliers;
+  std::vector<Supplier> suppliers;
   for (auto& [info, supplier] : variables) {
     header.storage.push_back(storage_of(info, supplier));
     header.variables.push_back(std::move(info));
-    suppliers.of_variables.push_back(std::move(supplier));
+    suppliers.push_back(std::move(supplier));
   }
-  return DataFile({new FileIndex(with_coordinates(std::move(header))), std::move(suppliers)});
+  return with_suppliers(with_coordinates(std::move(header)), std::move(suppliers));
+}
+
+DataFile with_suppliers(FileIndex header, std::vector<Supplier> suppliers) {
+  return DataFile({new FileIndex(std::move(header)), Suppliers{std::move(suppliers)}});
 }
 
 const Supplier* supplier_of(const std::shared_ptr<const FileIndex>& file, std::size_t variable) {
   const auto* const suppliers = std::get_deleter<Suppliers>(file);
-  return suppliers == nullptr ? nullptr : &suppliers->of_variables[variable];
+  if (suppliers == nullptr || !suppliers->of_variables[variable].view) return nullptr;
+  return &suppliers->of_variables[variable];
 }
 
 bool is_supplied(const VariableLayout& variable) {
@@ -128,6 +133,12 @@ std::vector<ChunkView> supplied_views(const VariableLayout& variable, const Box&
     }
   }
   return views;
+}
+
+bool is_supplied_box_on_its_way(const VariableLayout& variable, const Box& box) {
+  return std::ranges::any_of(variable.segments_in(box), [&](const Segment& segment) {
+    return segment.array->supplier()->is_on_its_way(segment.to_array(box.intersect(segment.box)));
+  });
 }
 
 void hint_supplier(const VariableLayout& variable, Supplier::Hint hint, const Box& box) {

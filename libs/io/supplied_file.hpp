@@ -30,6 +30,9 @@ struct Supplier {
   bool is_swapped = false;
   bool is_remote = false;
   bool is_computed = false;
+  // If it takes its cells from stored variables, which are then re-readable input.
+  std::function<bool(const Box&)> is_on_its_way = [](const Box& /*box*/) { return false; };
+  std::vector<Variable> sources{};
 };
 
 struct SuppliedVariable {
@@ -41,12 +44,17 @@ struct SuppliedVariable {
 DataFile supplied_file(std::string name, Attributes attributes,
                        std::vector<SuppliedVariable> variables);
 
-// Null unless the file is a supplied one.
+// A header that is complete already. A variable whose supplier has no `view` is stored as the
+// header says.
+DataFile with_suppliers(FileIndex header, std::vector<Supplier> suppliers);
+
+// Null unless the variable is a supplied one.
 const Supplier* supplier_of(const std::shared_ptr<const FileIndex>& file, std::size_t variable);
 
 // A variable's segments are either all supplied, or none is.
 bool is_supplied(const VariableLayout& variable);
 std::vector<ChunkView> supplied_views(const VariableLayout& variable, const Box& box);
+bool is_supplied_box_on_its_way(const VariableLayout& variable, const Box& box);
 void hint_supplier(const VariableLayout& variable, Supplier::Hint hint, const Box& box);
 
 }  // namespace bw::io

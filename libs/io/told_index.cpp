@@ -40,6 +40,12 @@ Storage checked(Storage told, const VariableInfo& variable) {
   storage.digest = told.digest;
   if (!told.unreadable.empty()) storage.unreadable = told.unreadable;
   if (!storage.unreadable.empty()) return storage;
+  require(told.merged.has_value() == storage.merged.has_value());
+  if (told.merged)
+    set_merged_chunks(storage, std::array<std::int64_t, 5>{1, told.merged->chunk[0],
+                                                           told.merged->chunk[1], 1, 1});
+  require(storage.unreadable.empty() &&
+          (!told.merged || told.chunk_shape[1] == storage.chunk_shape[1]));
   const int rank = storage.shape.size();
   require(told.extent.size() == rank && told.chunk_shape.size() == rank &&
           told.fill.size() == storage.fill.size());
@@ -51,10 +57,13 @@ Storage checked(Storage told, const VariableInfo& variable) {
   storage.chunk_shape = told.chunk_shape;
   storage.codecs = std::move(told.codecs);
   storage.chunks = std::move(told.chunks);
-  if (auto* tree = std::get_if<Hdf5BTree>(&storage.chunks))
-    tree->surplus_axes = surplus_axes(variable);
-  if (auto* index = std::get_if<Hdf5NewIndex>(&storage.chunks))
+  const auto set_axes = [&](auto* index) {
+    if (index == nullptr) return;
     index->surplus_axes = surplus_axes(variable);
+    index->merged = storage.merged;
+  };
+  set_axes(std::get_if<Hdf5BTree>(&storage.chunks));
+  set_axes(std::get_if<Hdf5NewIndex>(&storage.chunks));
   check_chunk_shape(storage);
   if (storage.unreadable.empty()) check_chunks(storage);
   return storage;

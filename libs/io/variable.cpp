@@ -64,6 +64,16 @@ VariableLayout select_axes(const VariableLayout& old, const std::vector<int>& ax
   return layout;
 }
 
+void add_input(const std::vector<Variable>& variables, io::InputList& input) {
+  for (const Variable& variable : variables) {
+    for (const Segment& segment : variable.layout().segments) {
+      const io::Supplier* const supplier = segment.array->supplier();
+      supplier != nullptr ? add_input(supplier->sources, input)
+                          : input.add(segment.array->file(), segment.array->variable());
+    }
+  }
+}
+
 }  // namespace
 
 Variable::Variable(std::shared_ptr<const VariableLayout> layout) : layout_(std::move(layout)) {}
@@ -258,12 +268,7 @@ Rereadable Variable::rereadable() const { return rereadable_of({*this}); }
 
 Rereadable Variable::rereadable_of(const std::vector<Variable>& variables) {
   io::InputList input;
-  for (const Variable& variable : variables) {
-    if (io::is_supplied(variable.layout())) continue;
-    for (const Segment& segment : variable.layout().segments) {
-      input.add(segment.array->file(), segment.array->variable());
-    }
-  }
+  add_input(variables, input);
   return input.rereadable();
 }
 

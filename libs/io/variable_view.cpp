@@ -28,6 +28,7 @@ void Variable::prefetch_for_all(const Box& box) const {
 }
 
 bool Variable::is_on_its_way(const Box& box) const {
+  if (io::is_supplied(*layout_)) return io::is_supplied_box_on_its_way(*layout_, box);
   return ChunkReader::of_this_process().is_on_its_way(*layout_, box);
 }
 

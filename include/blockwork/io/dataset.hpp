@@ -41,7 +41,9 @@ class DataFile {
   // unlimited.
   std::optional<int> time_axis(const VariableInfo& variable) const;
 
-  const io::FileIndex& index() const { return *index_; }  // for the library's own use
+  // For the library's own use.
+  const io::FileIndex& index() const { return *index_; }
+  const std::shared_ptr<const io::FileIndex>& shared_index() const { return index_; }
 
  private:
   std::shared_ptr<const io::FileIndex> index_;

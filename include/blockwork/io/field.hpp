@@ -58,6 +58,12 @@ class FieldOutput {
   // every variable one more dimension, the first, with a position for each time that the step runs.
   void along_loop(const std::string& dimension, std::int64_t iterations, std::int64_t period = 1);
 
+  // For a grid of tiles, whose rows are otherwise written one after another. The first gives every
+  // variable one more dimension, before the rows and columns. The second gives it one in place of
+  // those two, with the cells of HEALPix in nested order. Call them before adding any coordinate.
+  void along_tiles(const std::string& dimension);
+  void along_healpix(const std::string& dimension);
+
   // Asks for chunks of up to this many cells, which may span several blocks. Each is a file of a
   // Zarr store, so large ones suit a field that compresses well. Call it before Job::write_field.
   void chunk_cells(std::int64_t max_cells);

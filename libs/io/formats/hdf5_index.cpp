@@ -53,10 +53,23 @@ struct Node {
   std::vector<Child> children;
 };
 
+// From the two parts of a key that are kept as one axis.
+std::uint64_t read_plane(const InputFile& file, Hdf5Fields& fields, const MergedAxes& merged) {
+  const std::array place{fields.number(8), fields.number(8)};
+  for (const int axis : {0, 1}) {
+    if (std::cmp_greater_equal(place[axis], merged.lengths[axis]) ||
+        place[axis] % merged.chunk[axis] != 0)
+      damaged_index(file);
+  }
+  return merged.plane_of(static_cast<std::int64_t>(place[0]), static_cast<std::int64_t>(place[1]));
+}
+
 // Reads a node of the tree. Nodes have no checksum, so every field that can be checked is checked.
 Node read_node(const InputFile& file, const Hdf5BTree& tree, const Coords& chunk_shape,
                std::uint64_t address) {
-  const std::int64_t key_bytes = 8 + 8 * (chunk_shape.size() + std::ssize(tree.surplus_axes) + 1);
+  const std::int64_t axes =
+      chunk_shape.size() + std::ssize(tree.surplus_axes) + (tree.merged ? 1 : 0);
+  const std::int64_t key_bytes = 8 + 8 * (axes + 1);
   const std::string bytes =
       read_hdf5_bytes(file, tree.base, address,
                       8 + 2 * address_bytes + tree.max_children * (key_bytes + address_bytes));
@@ -74,7 +87,8 @@ Node read_node(const InputFile& file, const Hdf5BTree& tree, const Coords& chunk
       for (; std::ranges::count(tree.surplus_axes, stored) > 0; ++stored) {
         if (fields.number(8) != 0) damaged_index(file);
       }
-      child.first[axis] = fields.number(8);
+      child.first[axis] =
+          axis == 1 && tree.merged ? read_plane(file, fields, *tree.merged) : fields.number(8);
       if (child.first[axis] % chunk_shape[axis] != 0) damaged_index(file);
     }
     fields.take(8);  // an offset within a cell

@@ -258,7 +258,7 @@ ChunkLocation locate_hdf5_chunk(std::shared_ptr<const InputFile> file, const Hdf
     default:
       std::vector<std::int64_t> key(position.begin(), position.end());
       for (const int axis : index.surplus_axes) key.insert(key.begin() + axis, 0);
-      return search.in_btree(key);
+      return search.in_btree(index.merged ? index.merged->unmerged(key) : key);
   }
 }
 

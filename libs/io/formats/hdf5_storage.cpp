@@ -152,7 +152,11 @@ class Hdf5Dataset {
       if (sizes[axis] > static_cast<hsize_t>(variable.shape[axis])) {
         storage.unreadable = "is longer than its dimensions";
       }
-      if (std::ranges::count(surplus, axis) == 0) {
+      if (storage.merged && (axis == 1 || axis == 2)) {
+        if (std::cmp_less(sizes[axis], variable.shape[axis]))
+          storage.unreadable = "is shorter than its dimensions";
+        kept = 2;
+      } else if (std::ranges::count(surplus, axis) == 0) {
         storage.extent[kept++] = static_cast<std::int64_t>(sizes[axis]);
       } else if (sizes[axis] == 0) {
         storage.unreadable = "is shorter than its dimensions";
@@ -199,7 +203,7 @@ class Hdf5Dataset {
   }
 
   void read_chunking(Storage& storage, const std::vector<int>& surplus) const {
-    std::vector<hsize_t> sizes(storage.shape.size() + surplus.size());
+    std::vector<hsize_t> sizes(storage.shape.size() + surplus.size() + (storage.merged ? 1 : 0));
     const auto rank = static_cast<int>(sizes.size());
     if (H5Pget_chunk(properties_, rank, sizes.data()) != rank) check(-1);
     const std::vector<hsize_t> all_sizes = sizes;
@@ -213,8 +217,11 @@ class Hdf5Dataset {
            {static_cast<std::uint32_t>(slabs), static_cast<std::uint32_t>(sizes[axis])}});
     }
     sizes = without_axes(sizes, surplus);
-    for (int axis = 0; axis < storage.shape.size(); ++axis) {
-      storage.chunk_shape[axis] = static_cast<std::int64_t>(sizes[axis]);
+    const std::vector<std::int64_t> lengths(sizes.begin(), sizes.end());
+    if (storage.merged) {
+      set_merged_chunks(storage, lengths);
+    } else {
+      storage.chunk_shape = Coords(lengths);
     }
     read_filters(storage);
     check_chunk_shape(storage);
@@ -229,12 +236,21 @@ class Hdf5Dataset {
     if (auto* tree = std::get_if<Hdf5BTree>(&index)) {
       tree->max_children = 2 * std::int64_t{file_.min_btree_children};
       tree->surplus_axes = surplus;
+      tree->merged = storage.merged;
       if (tree->root != hdf5_no_address) storage.chunks = *tree;
     } else if (auto* newer = std::get_if<Hdf5NewIndex>(&index)) {
-      newer->strides = Coords(without_axes(strides_of_numbers(all_sizes), surplus));
+      std::vector<std::int64_t> strides = without_axes(strides_of_numbers(all_sizes), surplus);
+      if (storage.merged) {  // An array of chunks must number those of both axes without a gap.
+        if (newer->kind != Hdf5NewIndex::Kind::btree &&
+            strides[1] != strides[2] * storage.merged->objects_along(1))
+          return refuse_index(storage);
+        strides.erase(strides.begin() + 1);
+      }
+      newer->strides = Coords(strides);
+      newer->merged = storage.merged;
       newer->surplus_axes = surplus;
       storage.chunks = *newer;
-    } else if (!surplus.empty()) {
+    } else if (!surplus.empty() || storage.merged) {
       refuse_index(storage);
     } else {
       list_chunks(storage);

@@ -103,6 +103,7 @@ std::string zarr_key(const ZarrChunks& chunks, const Coords& position) {
   if (chunks.is_scalar) return chunks.prefix.empty() ? "0" : "c";
   std::vector<std::int64_t> all(position.begin(), position.end());
   for (const int axis : chunks.surplus_axes) all.insert(all.begin() + axis, 0);
+  if (chunks.merged) all = chunks.merged->unmerged(std::move(all));
   return fmt::format("{}{}", chunks.prefix, fmt::join(all, std::string(1, chunks.separator)));
 }
 

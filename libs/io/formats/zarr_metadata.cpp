@@ -45,7 +45,8 @@ bool chooses(const std::string& codec, const Json& settings, const char* name, c
   return value == other;
 }
 
-Coords chunk_shape(const Json& list, const VariableInfo& variable) {
+void read_chunk_shape(Storage& storage, const Json& list, const VariableInfo& variable,
+                      bool in_shards = false) {
   const std::vector<std::int64_t> values = lengths(list);
   require(values.size() == variable.shape.size(), "the chunks do not have the array's axes");
   require(std::ranges::count(values, 0) == 0 || std::ranges::count(variable.shape, 0) > 0,
@@ -54,9 +55,14 @@ Coords chunk_shape(const Json& list, const VariableInfo& variable) {
   if (std::ranges::any_of(surplus, [&](int axis) { return values[axis] != 1; })) {
     throw Unreadable(surplus_axis_in_chunks);
   }
-  Coords shape = values.empty() ? Coords{1} : Coords(without_axes(values, surplus));
+  if (storage.merged) {
+    set_merged_chunks(storage, values, in_shards);
+    if (storage.unreadable.empty()) return;
+    throw Unreadable(storage.unreadable);
+  }
+  Coords& shape = storage.chunk_shape =
+      values.empty() ? Coords{1} : Coords(without_axes(values, surplus));
   for (int axis = 0; axis < shape.size(); ++axis) shape[axis] += shape[axis] == 0 ? 1 : 0;
-  return shape;
 }
 
 // The stored form of an array's fill_value. Without one, Zarr reads absent chunks as zeros.
@@ -172,7 +178,7 @@ void read_zarr2_storage(Storage& storage, ZarrChunks& chunks, const Array& descr
                         const Json& array) {
   const VariableInfo& variable = described.variable;
   const bool is_one_cell = described.is_padded_scalar && array.at("chunks") == Json::array({1});
-  storage.chunk_shape = chunk_shape(is_one_cell ? Json::array() : array.at("chunks"), variable);
+  read_chunk_shape(storage, is_one_cell ? Json::array() : array.at("chunks"), variable);
   chunks.separator = separator(array, "dimension_separator", ".");
   require(array.at("order") == "C" || array.at("order") == "F", "the order is neither C nor F");
   if (array.at("order") == "F" && variable.shape.size() > 1) {
@@ -235,7 +241,7 @@ ZarrChunks::Shards read_shards(Storage& storage, const VariableInfo& variable,
   ZarrChunks::Shards shards{
       .chunks = storage.chunk_shape,
       .index_at_end = !chooses("sharding_indexed", settings, "index_location", "end", "start")};
-  storage.chunk_shape = chunk_shape(settings.at("chunk_shape"), variable);
+  read_chunk_shape(storage, settings.at("chunk_shape"), variable, /*in_shards=*/true);
   double count = 1;
   for (int axis = 0; axis < shards.chunks.size(); ++axis) {
     require(shards.chunks[axis] % storage.chunk_shape[axis] == 0,
@@ -278,7 +284,7 @@ void read_zarr3_storage(Storage& storage, ZarrChunks& chunks, const Array& descr
       !member(array, "storage_transformers").empty()) {
     throw Unreadable("uses an unknown extension of Zarr for the layout of its chunks");
   }
-  storage.chunk_shape = chunk_shape(configuration(grid).at("chunk_shape"), variable);
+  read_chunk_shape(storage, configuration(grid).at("chunk_shape"), variable);
   const bool is_default = name_of(keys) == "default";
   chunks.separator = separator(configuration(keys), "separator", is_default ? "/" : ".");
   if (is_default) chunks.prefix = {'c', chunks.separator};
@@ -315,6 +321,7 @@ void add_array(FileIndex& index, Array described, const std::string& directory,
       ZarrChunks chunks{.is_scalar = variable.shape.empty(),
                         .surplus_axes = surplus_axes(variable)};
       read_storage(storage, chunks, described, array);
+      chunks.merged = storage.merged;
       storage.chunks = std::move(chunks);
       storage.fill = stored_fill(fill, storage.encoding);
       if (described.months_in_a_step > 0)

@@ -107,6 +107,12 @@ CellPositions::CellPositions(Coordinates2D points, Stagger stagger, std::int64_t
   find_seam();
 }
 
+CellPositions::CellPositions(Coordinates2D points, const Tiles& tiles)
+    : points_(std::move(points)),
+      stagger_(Stagger::none),
+      columns_(points_.columns),
+      tiles_(std::in_place, tiles, points_.rows, columns_) {}
+
 void CellPositions::find_seam() {
   if (const auto ring = points_.ring) {
     periodic_ = true;
@@ -149,7 +155,8 @@ std::vector<Position> CellPositions::wrapped_points(const Box& box) const {
 }
 
 CellPositions CellPositions::with_any_fold() && {
-  if (points_.metres || (!periodic_ && columns_ < min_columns_of_cap)) return std::move(*this);
+  if (tiles_ || points_.metres || (!periodic_ && columns_ < min_columns_of_cap))
+    return std::move(*this);
   fold_ = find_fold(points_.rows, columns_, [this](const Box& box) { return as_stored(box); });
   if (fold_ && !periodic_) periodic_ = !has_ends_apart(points_);
   if (!periodic_) fold_.reset();
@@ -157,7 +164,7 @@ CellPositions CellPositions::with_any_fold() && {
 }
 
 bool CellPositions::has_fold_as_edge() const {
-  if (fold_ || points_.metres) return false;
+  if (fold_ || tiles_ || points_.metres) return false;
   if (has_any_fold(points_.rows, columns_, [this](const Box& box) { return as_stored(box); }))
     return true;
   // It asks for one line at a time, whose order is the same either way.
@@ -169,6 +176,12 @@ bool CellPositions::has_fold_as_edge() const {
 }
 
 std::vector<Position> CellPositions::of(const Box& cells) const {
+  if (tiles_) {
+    std::vector<Position> result(cells.cells(), {NAN, NAN, NAN});
+    for (const detail::TilePatch& patch : tiles_->patches_in(cells))
+      copy_patch<Position>(patch, points_.positions(patch.cells()), cells, result);
+    return result;
+  }
   std::vector<Position> result = as_stored(cells);
   if (!fold_) return result;
   const Planes out(cells);

@@ -20,6 +20,7 @@ inline bool is_usable(const Position& p) {
 class CellPositions {
  public:
   CellPositions(Coordinates2D points, Stagger stagger, std::int64_t columns);
+  CellPositions(Coordinates2D points, const Tiles& tiles);
   // Only this looks for a fold.
   CellPositions with_any_fold() &&;
 
@@ -29,9 +30,11 @@ class CellPositions {
   bool periodic() const { return periodic_; }
   const std::optional<Fold>& fold() const { return fold_; }
   bool has_fold_as_edge() const;
+  const detail::TileMap* tile_map() const { return tiles_ ? &*tiles_ : nullptr; }
 
   // In C order. Outside the grid, columns wrap if it is periodic. A point that repeats a cell
-  // across the fold has its position. All else outside is missing.
+  // across the fold has its position. So has one beyond a joined side of a tile, as in
+  // TileMap::patches_in. All else outside is missing.
   std::vector<Position> of(const Box& cells) const;
 
  private:
@@ -45,6 +48,7 @@ class CellPositions {
   std::int64_t first_column_ = 0;
   bool periodic_ = false;
   std::optional<Fold> fold_;
+  std::optional<detail::TileMap> tiles_;
 };
 
 }  // namespace bw::grids

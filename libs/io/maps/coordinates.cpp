@@ -43,13 +43,14 @@ void place_on_sphere(const double* x, const double* y, std::int64_t count, Posit
   }
 }
 
-// The coordinates of a box, and of its neighbors inside the grid.
+// The coordinates of a box, and of its neighbors inside the grid. Only those in one tile count.
 struct Neighborhood {
   Neighborhood(const Coordinates2D& points, const Box& box)
       : wide(Box{{box.lower[0] - 1, box.lower[1] - 1}, {box.upper[0] + 1, box.upper[1] + 1}}
                  .intersect({{0, 0}, {points.rows, points.columns}})),
         x(wide.cells()),
-        y(wide.cells()) {
+        y(wide.cells()),
+        tile_rows(points.tile_rows > 0 ? points.tile_rows : points.rows) {
     points.read(wide, x.data(), y.data());
   }
 
@@ -60,14 +61,15 @@ struct Neighborhood {
     };
     return !std::isfinite(x[at] + y[at]) || (column > planes.first_column && repeats(-1)) ||
            (column + 1 < planes.end_column() && repeats(1)) ||
-           (row > planes.first_row && repeats(-planes.columns)) ||
-           (row + 1 < planes.end_row() && repeats(planes.columns));
+           (row % tile_rows != 0 && repeats(-planes.columns)) ||
+           ((row + 1) % tile_rows != 0 && repeats(planes.columns));
   }
 
   Box wide;
   grids::Planes planes{wide};
   std::vector<double> x;
   std::vector<double> y;
+  std::int64_t tile_rows;
 };
 
 }  // namespace
@@ -97,6 +99,7 @@ Coordinates2D Coordinates2D::in_memory(std::int64_t rows, std::int64_t columns,
 }
 
 std::vector<Position> Coordinates2D::positions(const Box& box) const {
+  if (exact_positions) return exact_positions(box);
   std::vector<Position> result(box.cells());
   if (result.empty()) return result;
   const Neighborhood near(*this, box);

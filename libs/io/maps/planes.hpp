@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <blockwork/detail/tile_map.hpp>
 #include <blockwork/grid.hpp>
 #include <blockwork/grids/seam.hpp>
 #include <blockwork/kernel.hpp>
@@ -33,6 +34,24 @@ struct Planes {
   std::int64_t rows = 0;
   std::int64_t columns = 0;
 };
+
+// Puts the values of a patch's cells at its points in an array over `box`. Both have the same
+// planes.
+template <class T>
+void copy_patch(const detail::TilePatch& patch, std::span<const T> of_cells, const Box& box,
+                std::span<T> out) {
+  const Planes from(patch.cells());
+  const Planes points(patch.points);
+  const Planes to(box);
+  for (std::int64_t k = 0; k < to.count; ++k) {
+    for (std::int64_t j = points.first_row; j < points.end_row(); ++j) {
+      for (std::int64_t i = points.first_column; i < points.end_column(); ++i) {
+        const auto [row, column] = patch.cell_at(j, i);
+        out[to.offset(k, j, i)] = of_cells[from.offset(k, row, column)];
+      }
+    }
+  }
+}
 
 // Divides what lies in a grid, and at least `margin` cells inside `box`, into rectangles that do
 // not cross the seam. Calls `visit(inside, for_each_row)` with each one's place in the grid.

@@ -6,13 +6,42 @@
 #include <blockwork/io/calendar.hpp>
 
 #include "base/threads.hpp"
+#include "io/file_index.hpp"
 #include "io/output/chunk_grid.hpp"
+#include "io/reorder.hpp"
 
 namespace bw::io {
 namespace {
 
 std::string text_in(const Attributes& attributes, const std::string& name) {
   return attributes.contains(name) ? attributes.at(name).text : "";
+}
+
+const std::optional<MergedAxes>& merged_axes_of(const StoredArray& stored) {
+  return stored.file().storage[stored.variable()].merged;
+}
+
+// Numbers along a stored array's axes, along the `axes` of the array that was written. One of five
+// is read with its second and third merged, or without its second if that has one position.
+Shape as_written(const StoredArray& stored, const Coords& numbers, std::size_t axes,
+                 MergedAxes::Pair MergedAxes::*if_merged) {
+  Shape all(numbers.begin(), numbers.end());
+  if (const std::optional<MergedAxes>& merged = merged_axes_of(stored)) {
+    all[1] = ((*merged).*if_merged)[1];
+    all.insert(all.begin() + 1, ((*merged).*if_merged)[0]);
+  } else if (axes > max_axes && all.size() == max_axes) {
+    all.insert(all.begin() + 1, 1);
+  }
+  return all;
+}
+
+Shape position_as_written(const StoredArray& stored, std::int64_t chunk, std::size_t axes) {
+  const Coords place = cell_of(chunk, stored.chunk_counts());
+  Shape position(place.begin(), place.end());
+  if (const std::optional<MergedAxes>& merged = merged_axes_of(stored))
+    return merged->unmerged(position);
+  if (axes > position.size()) position.insert(position.begin() + 1, 0);
+  return position;
 }
 
 }  // namespace
@@ -24,12 +53,14 @@ EarlierArrays::EarlierArrays(const Destination& destination)
 StoredArray EarlierArrays::open(const std::string& name) const {
   const VariableInfo* const info = file_->find(name);
   if (info == nullptr) refuse(file_->path(), fmt::format("has no variable '{}'", name));
-  return {{file_, &file_->index()}, static_cast<std::size_t>(info - file_->variables().data())};
+  const auto variable = static_cast<std::size_t>(info - file_->variables().data());
+  if (!file_->index().storage[variable].merged) return {file_->shared_index(), variable};
+  return {std::make_shared<const FileIndex>(with_merged_axes(file_->index(), variable)), 0};
 }
 
 StoredArray EarlierArrays::open(const ArrayDescription& array) const {
   StoredArray stored = open(array.name);
-  const Coords& shape = stored.shape();
+  const Shape shape = as_written(stored, stored.shape(), array.shape.size(), &MergedAxes::lengths);
   if (element_type(stored.encoding().type()) != array.type || stored.encoding().swapped ||
       shape[0] < kept_ ||
       !std::equal(shape.begin() + 1, shape.end(), array.shape.begin() + 1, array.shape.end())) {
@@ -38,8 +69,12 @@ StoredArray EarlierArrays::open(const ArrayDescription& array) const {
   return stored;
 }
 
-Coords EarlierArrays::chunk_shape(const std::string& name) const {
-  return open(name).chunk_shape();
+Shape EarlierArrays::chunk_shape(const std::string& name, std::size_t axes) const {
+  const StoredArray stored = open(name);
+  Shape shape = as_written(stored, stored.chunk_shape(), axes, &MergedAxes::chunk);
+  if (shape.size() != axes)
+    refuse(file_->path(), fmt::format("'{}' has another type or shape", name));
+  return shape;
 }
 
 bool EarlierArrays::is_recounted(const ArrayDescription& array) const {
@@ -111,15 +146,13 @@ void EarlierArrays::write_kept_chunks(const DatasetDescription& dataset,
     const ArrayDescription& array = dataset.arrays[index];
     if (array.chunk.empty()) continue;
     const StoredArray stored = open(array);
-    const Coords& shape = stored.chunk_shape();
+    const Shape shape =
+        as_written(stored, stored.chunk_shape(), array.chunk.size(), &MergedAxes::chunk);
     if (!std::equal(shape.begin() + 1, shape.end(), array.chunk.begin() + 1)) {
       refuse(file_->path(), fmt::format("'{}' has other chunks", array.name));
     }
     const auto position_of = [&](std::int64_t chunk) {
-      const Coords first = stored.chunk_box(chunk).lower;
-      Shape position = array.chunk;
-      std::ranges::transform(first, position, position.begin(), std::divides());
-      return position;
+      return position_as_written(stored, chunk, array.chunk.size());
     };
     Box kept{stored.chunk_box(0).lower, stored.shape()};
     kept.upper[0] = kept_;

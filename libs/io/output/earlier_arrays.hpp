@@ -14,7 +14,7 @@ class EarlierArrays {
  public:
   explicit EarlierArrays(const Destination& destination);  // which must outlive it
 
-  Coords chunk_shape(const std::string& name) const;
+  Shape chunk_shape(const std::string& name, std::size_t axes) const;
 
   // Whether it holds times that are now counted in another unit, so that no chunk can be kept.
   bool is_recounted(const ArrayDescription& array) const;

@@ -55,6 +55,12 @@ class ChunkEmitter {
   void add(std::uint32_t variable, const CellLayout& layout, std::int64_t chunk,
            std::span<const std::byte> values) {
     const Format format = file_.destination().format();
+    std::vector<std::byte> nested(file_.nested() != nullptr ? values.size() : 0);
+    if (const TileAxes* tiles = file_.nested()) {
+      TileAxes::nest(values, file_.chunks().chunk_shape(), nested.data());
+      values = nested;
+      chunk = tiles->number_in_file(file_.chunks(), chunk);
+    }
     add_encoded(variable, layout, chunk,
                 format == Format::zarr && !layout.background.empty()
                     ? blosc_encode_runs(values, layout.type.bytes)
@@ -66,7 +72,7 @@ class ChunkEmitter {
     const Coords& shape = file_.chunks().chunk_shape();
     const std::int64_t cells = shape.product();
     const std::size_t value_bytes = layout.type.bytes;
-    if (file_.destination().format() == Format::zarr) {
+    if (file_.destination().format() == Format::zarr && file_.nested() == nullptr) {
       std::optional<Bytes> encoded =
           compress_runs(runs.cover(cells, layout.background), shape[shape.size() - 1], value_bytes);
       if (encoded) return add_encoded(variable, layout, chunk, std::move(*encoded));
@@ -169,6 +175,14 @@ FieldOutput::FieldOutput(const std::string& path, const Decomposition& decomposi
                          std::vector<std::string> dimensions, Attributes attributes)
     : file_(std::make_shared<io::FieldFile>(path, decomposition, std::move(dimensions),
                                             std::move(attributes))) {}
+
+void FieldOutput::along_tiles(const std::string& dimension) {
+  file_->set_tile_axes(dimension, /*is_nested=*/false);
+}
+
+void FieldOutput::along_healpix(const std::string& dimension) {
+  file_->set_tile_axes(dimension, /*is_nested=*/true);
+}
 
 void FieldOutput::chunk_cells(std::int64_t max_cells) { file_->set_chunk_cells(max_cells); }
 

@@ -64,6 +64,8 @@ Shape FieldFile::shape_along(const std::vector<std::string>& dimensions,
 }
 
 Shape FieldFile::chunk_counts(std::size_t variable) const {
+  if (tiles_)
+    return tiles_->counts_in_file(in_file(records_.count, chunks_.counts()), chunks_.chunk_shape());
   if (is_on_grid()) return in_file(records_.count, chunks_.counts());
   const Variable& shaped = variables_.at(variable);
   Shape counts = shape_along(shaped.dimensions, shaped.name);
@@ -89,6 +91,36 @@ void FieldFile::set_records(Records records) {
   records_ = std::move(records);
 }
 
+void FieldFile::set_tile_axes(const std::string& dimension, bool is_nested) {
+  if (tiles_ || !coordinates_.empty() || dimensions_.size() < 2 || dimensions_.back().empty() ||
+      dimensions_.end()[-2].empty()) {
+    throw BadInput(
+        fmt::format("the field {} can get its tiles once, before any coordinate, and needs names "
+                    "for their rows and columns",
+                    path()));
+  }
+  check_new_name(dimension);
+  tiles_.emplace(chunks_.decomposition().grid(), is_nested);
+  tile_dimensions_ = {dimension};
+  for (const std::string& name : std::span(dimensions_).last(2)) {
+    lengths_.erase(name);
+    if (!is_nested) tile_dimensions_.push_back(name);
+  }
+  const Shape lengths = tiles_->cells_in_file({cells_.end() - 2, cells_.end()});
+  for (std::size_t axis = 0; axis < lengths.size(); ++axis)
+    add_dimension(tile_dimensions_[axis], lengths[axis]);
+  fit_chunks_to_tiles();
+}
+
+void FieldFile::fit_chunks_to_tiles() {
+  if (tiles_) chunks_.set_chunk_shape(tiles_->fitted(chunks_.chunk_shape()));
+}
+
+Shape FieldFile::cells_in_file(std::int64_t along_records, const Coords& cells) const {
+  const Shape named = in_file(along_records, cells);
+  return tiles_ ? tiles_->cells_in_file(named) : named;
+}
+
 void FieldFile::set_chunk_cells(std::int64_t max_cells) {
   if (max_cells < 1 || max_cells > largest_chunk_cells) {
     throw BadInput(
@@ -96,10 +128,12 @@ void FieldFile::set_chunk_cells(std::int64_t max_cells) {
   }
   chunks_ = ChunkGrid(chunks_.decomposition(), max_cells);
   chunks_.join_chunks(max_cells);
+  fit_chunks_to_tiles();
 }
 
 void FieldFile::keep_axes_whole() {
   chunks_ = ChunkGrid(chunks_.decomposition(), usual_chunk_cells, /*keeps_axes_whole=*/true);
+  fit_chunks_to_tiles();
 }
 
 std::int64_t FieldFile::record_of(const Block& block) const {
@@ -156,9 +190,12 @@ void FieldFile::set_succession(detail::Succession succession) {
   StagedOutput::set_succession(std::move(succession));
   if (!destination_.succession().replaced_stamp || !is_on_grid()) return;
   BW_REQUIRE(std::ssize(in_file(0, cells_)) == cells_.size());
-  Coords shape = destination_.succession().kept > 0
-                     ? EarlierArrays(destination_).chunk_shape(variables_.at(0).name)
-                     : chunks_.chunk_shape();
+  Coords shape = chunks_.chunk_shape();
+  if (destination_.succession().kept > 0) {
+    const Shape earlier = EarlierArrays(destination_)
+                              .chunk_shape(variables_.at(0).name, cells_in_file(0, cells_).size());
+    shape = tiles_ ? tiles_->chunk_in_grid(earlier) : Coords(earlier);
+  }
   shape[0] = 1;
   chunks_.set_chunk_shape(shape);
 }
@@ -203,6 +240,8 @@ Shape FieldFile::in_file(std::int64_t along_records, const Coords& coords) const
 DatasetDescription FieldFile::describe(std::span<const CellLayout> layouts) const {
   std::vector<std::string> dimensions = dimensions_;
   std::erase(dimensions, "");
+  if (tiles_) dimensions.resize(dimensions.size() - 2);
+  dimensions.insert(dimensions.end(), tile_dimensions_.begin(), tile_dimensions_.end());
   std::vector<std::string> auxiliary;
   for (const ArrayDescription& coordinate : coordinates_) {
     if (coordinate.dimensions != std::vector{coordinate.name}) auxiliary.push_back(coordinate.name);
@@ -226,11 +265,11 @@ DatasetDescription FieldFile::describe(std::span<const CellLayout> layouts) cons
                              text_attribute(fmt::format("{}", fmt::join(auxiliary, " "))));
     }
     std::vector<std::string> names =
-        layouts[i].dimensions.empty() ? dimensions : layouts[i].dimensions;
+        layouts[i].dimensions.empty() || tiles_ ? dimensions : layouts[i].dimensions;
     if (!records_.dimension.empty()) names.insert(names.begin(), records_.dimension);
-    dataset.arrays.push_back({variables_[i].name, std::move(names), in_file(records_.count, cells_),
-                              layouts[i].type, std::move(attributes),
-                              in_file(1, chunks_.chunk_shape())});
+    dataset.arrays.push_back({variables_[i].name, std::move(names),
+                              cells_in_file(records_.count, cells_), layouts[i].type,
+                              std::move(attributes), cells_in_file(1, chunks_.chunk_shape())});
     dataset.arrays.back().is_sparse = !layouts[i].background.empty();
   }
   for (std::size_t i = 0; i < coordinates_.size(); ++i) {

@@ -10,6 +10,7 @@
 #include "io/output/array_writer.hpp"
 #include "io/output/chunk_grid.hpp"
 #include "io/output/staged_output.hpp"
+#include "io/output/tile_axes.hpp"
 
 namespace bw::io {
 
@@ -55,6 +56,7 @@ class FieldFile final : public StagedOutput<Output> {
             std::vector<std::string> dimensions, Attributes attributes);
 
   void set_records(Records records);
+  void set_tile_axes(const std::string& dimension, bool is_nested);
   void set_chunk_cells(std::int64_t max_cells);
   void keep_axes_whole();
   void may_replace_input() { may_replace_input_ = true; }
@@ -72,6 +74,7 @@ class FieldFile final : public StagedOutput<Output> {
   // How many chunks a variable has in the file, along each of its dimensions there.
   Shape chunk_counts(std::size_t variable) const;
   const ChunkGrid& chunks() const { return chunks_; }
+  const TileAxes* nested() const { return tiles_ && tiles_->is_nested() ? &*tiles_ : nullptr; }
   const std::vector<Variable>& variables() const { return variables_; }
 
   // The variables come first, with these layouts, and then the coordinates.
@@ -84,6 +87,8 @@ class FieldFile final : public StagedOutput<Output> {
  private:
   void check_new_name(const std::string& name) const;
   Shape shape_along(const std::vector<std::string>& dimensions, const std::string& name) const;
+  void fit_chunks_to_tiles();
+  Shape cells_in_file(std::int64_t along_records, const Coords& cells) const;
   void check_size(const ArrayDescription& coordinate) const;
 
   Coords cells_;
@@ -91,6 +96,8 @@ class FieldFile final : public StagedOutput<Output> {
   std::vector<std::string> dimensions_;          // for each axis; empty for one that is left out
   std::map<std::string, std::int64_t> lengths_;  // of all dimensions, by name
   Records records_;
+  std::optional<TileAxes> tiles_;
+  std::vector<std::string> tile_dimensions_;  // which then take the place of the last two
   bool may_replace_input_ = false;
   Attributes attributes_;
   std::vector<Variable> variables_;
