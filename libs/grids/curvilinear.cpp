@@ -1,5 +1,6 @@
 // Steps 4 and 5 of the geometry in docs/spec/grids.md, and the tiles that hold their results.
 
+#include <blockwork/errors.hpp>
 #include <blockwork/grids/curvilinear.hpp>
 #include <numbers>
 
@@ -119,6 +120,14 @@ class TiledRows {
     const std::int64_t west = tile % tiles_across_ * tile_columns;
     const std::int64_t north = std::min(south + tile_rows, rows_);
     const std::int64_t count = std::min(tile_columns, cells_.columns() - west);
+    const Box all{{south, west}, {north, west + count}};
+    const detail::TileMap* const map = cells_.tile_map();
+    for (const Box& part : map != nullptr ? map->split(all) : std::vector{all})
+      compute_rows(part.lower[0], part.upper[0], west, count);
+  }
+
+  void compute_rows(std::int64_t south, std::int64_t north, std::int64_t west,
+                    std::int64_t count) const {
     const std::vector<Position> wide =
         cells_.of({{south - 1, west - 1}, {north + 1, west + count + 1}});
     for (std::int64_t j = south; j < north; ++j) {
@@ -188,6 +197,26 @@ class CurvilinearGrid::Impl {
                               visit_rectangle);
   }
 
+  // An array over `box`, with what `pick(areas, positions)` points to for each stretch of cells.
+  template <class T>
+  Array<T> gather(const Box& box, const T& outside, const auto& pick) const {
+    const auto in_place = [&](const Box& part) {
+      Array<T> values(part, outside);
+      for_each_place(part, [&](std::int64_t at, const double* areas, const Position* positions,
+                               std::int64_t count) {
+        std::copy_n(pick(areas, positions), count, &values.values()[at]);
+      });
+      return values;
+    };
+    if (cells.tile_map() == nullptr || grids::Planes(box).count == 0) return in_place(box);
+    Array<T> result(box, outside);
+    for (const detail::TilePatch& patch : cells.tile_map()->patches_in(detail::plane_of(box))) {
+      grids::copy_patch<T>(patch, in_place(detail::with_plane(box, patch.cells())).values(), box,
+                           result.values());
+    }
+    return result;
+  }
+
   const grids::CellPositions cells;
 
  private:
@@ -230,13 +259,19 @@ class CurvilinearGrid::Impl {
       }};
 };
 
-CurvilinearGrid::CurvilinearGrid(Coordinates2D points) {
-  const std::int64_t columns = points.columns;
-  impl_ = std::make_shared<Impl>(grids::CellPositions(std::move(points), Stagger::none, columns));
-}
+CurvilinearGrid::CurvilinearGrid(const Coordinates2D& points)
+    : CurvilinearGrid(points, Stagger::none, points.columns) {}
 
-CurvilinearGrid::CurvilinearGrid(Coordinates2D points, Stagger stagger, std::int64_t columns)
-    : impl_(std::make_shared<Impl>(grids::CellPositions(std::move(points), stagger, columns))) {}
+CurvilinearGrid::CurvilinearGrid(Coordinates2D points, Stagger stagger, std::int64_t columns) {
+  if (points.tile_rows == 0) {
+    impl_ = std::make_shared<Impl>(grids::CellPositions(std::move(points), stagger, columns));
+    return;
+  }
+  if (stagger != Stagger::none)
+    throw BadInput("a grid of tiles needs the coordinates of its cells");
+  const Tiles tiles = find_tiles(points);
+  impl_ = std::make_shared<Impl>(grids::CellPositions(std::move(points), tiles));
+}
 
 std::int64_t CurvilinearGrid::rows() const { return impl_->cells.points().rows; }
 std::int64_t CurvilinearGrid::columns() const { return impl_->cells.columns(); }
@@ -244,6 +279,7 @@ std::int64_t CurvilinearGrid::first_column() const { return impl_->cells.first_c
 bool CurvilinearGrid::periodic() const { return impl_->cells.periodic(); }
 const std::optional<Fold>& CurvilinearGrid::fold() const { return impl_->cells.fold(); }
 bool CurvilinearGrid::has_fold_as_edge() const { return impl_->cells.has_fold_as_edge(); }
+const detail::TileMap* CurvilinearGrid::tile_map() const { return impl_->cells.tile_map(); }
 bool CurvilinearGrid::spherical() const { return !impl_->cells.points().metres; }
 
 CurvilinearGrid::Metrics CurvilinearGrid::metrics(const Box& box) const {
@@ -271,11 +307,8 @@ CurvilinearGrid::Table CurvilinearGrid::tabulate(
 }
 
 Array<double> CurvilinearGrid::areas(const Box& box) const {
-  Array<double> result(box, NAN);
-  impl_->for_each_place(
-      box, [&](std::int64_t at, const double* areas, const Position*, std::int64_t count) {
-        std::copy_n(areas, count, &result.values()[at]);
-      });
+  Array<double> result =
+      impl_->gather<double>(box, NAN, [](const double* areas, const Position*) { return areas; });
   const std::optional<Fold> north = fold();
   if (!north) return result;
   const grids::Planes cells(box);
@@ -289,12 +322,8 @@ Array<double> CurvilinearGrid::areas(const Box& box) const {
 }
 
 Array<Position> CurvilinearGrid::positions(const Box& box) const {
-  Array<Position> result(box, {NAN, NAN, NAN});
-  impl_->for_each_place(
-      box, [&](std::int64_t at, const double*, const Position* positions, std::int64_t count) {
-        std::copy_n(positions, count, &result.values()[at]);
-      });
-  return result;
+  return impl_->gather<Position>(
+      box, {NAN, NAN, NAN}, [](const double*, const Position* positions) { return positions; });
 }
 
 std::array<double, 2> CurvilinearGrid::coordinates_of(const Position& position) const {

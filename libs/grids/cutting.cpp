@@ -191,6 +191,11 @@ bool cut_space(const Selection& selection, const GridPoints& points, ModelGrid& 
   cut_list(model.axes.depth.values, levels);
   model.axes.depth.cut_off = levels.first;
   if (!selection.ranges[y_axis] && !selection.ranges[x_axis]) return false;
+  if (model.axes.tile_map() != nullptr) {
+    throw BadInput(
+        "on a grid of tiles, --select takes only time and depth; leave out y and x, and pick the "
+        "region from the catalog");
+  }
   if (const std::optional<CurvilinearGrid> grid = model.axes.curvilinear; grid && points.maps) {
     cut_maps(selection, points, *points.maps, *grid, model);
   } else {

@@ -148,6 +148,26 @@ Orientation find_orientation(const Fields& fields, const CoordinatePair& cells,
   return Orientation::grid;
 }
 
+Orientation find_orientation_on_tiles(const Fields& fields, const Coordinates2D& points) {
+  const FileVariable& u = fields.us[0];
+  check_point_alike(fields.us);
+  if (is_eastward(u)) return Orientation::east;
+  for (std::int64_t first = 0; first < points.rows; first += points.tile_rows) {
+    Coordinates2D tile{.rows = points.tile_rows, .columns = points.columns};
+    tile.exact_positions = [&](const Box& box) {
+      return points.positions(
+          {{first + box.lower[0], box.lower[1]}, {first + box.upper[0], box.upper[1]}});
+    };
+    if (handedness(tile) >= 0) continue;
+    u.refuse(fmt::format(
+        "tile {} is mirrored, and nothing says where '{}' and '{}' point; give --components grid "
+        "if "
+        "they point toward rising columns and rows, or east if they are eastward and northward",
+        first / points.tile_rows, u.name(), fields.vs[0].name()));
+  }
+  return Orientation::grid;
+}
+
 const char* name_of(Orientation components) {
   constexpr std::array names{"grid", "east", "falling-rows", "falling-columns"};
   return names.at(static_cast<std::size_t>(components));

@@ -12,6 +12,9 @@ Orientation find_orientation(const Fields& fields, const CoordinatePair& cells,
                              const std::optional<Coordinates2D>& maps, const ModelAxes& axes,
                              const Dataset& dataset);
 
+// The same for points that have `tile_rows`.
+Orientation find_orientation_on_tiles(const Fields& fields, const Coordinates2D& points);
+
 // As --components spells it.
 const char* name_of(Orientation components);
 

@@ -140,7 +140,10 @@ class Arranger {
     const std::string cut =
         fmt::format("cut out one (ncwa -a {0} -d {0},0, or isel in xarray)", name);
     if (role(axis) == tiles) {
-      field_.refuse(fmt::format("{} has an axis of tiles; {}", field_.describe(), cut));
+      field_.refuse(fmt::format(
+          "{} has an axis of tiles, but not as many as the first velocity, or not before two axes "
+          "of rows and columns; order the axes as (tile, j, i) (ncpdq -a), or {}",
+          field_.describe(), cut));
     }
     std::string remedies;
     if (is_free(time_)) remedies += "give --leading time if it counts the snapshots, ";
@@ -193,7 +196,7 @@ bool has_maps(const FileVariable& u, const std::optional<CoordinatePair>& cells,
 
 }  // namespace
 
-Fields find_fields(const Dataset& dataset, const ModelOptions& options) {
+Fields find_fields(const Dataset& dataset, const ModelOptions& options, bool has_tiles) {
   const auto [u, v] = field_names(dataset, options);
   std::string option = options.ssh ? "--ssh" : "--u and --v";
   if (!options.ssh && !options.u && !options.v) option += ", or --ssh for a height of the sea,";
@@ -208,6 +211,7 @@ Fields find_fields(const Dataset& dataset, const ModelOptions& options) {
   for_each_part([&](const FileVariable& part) {
     return Arranger(part, options).arranged(cells, is_section);
   });
+  if (has_tiles) return fields;
 
   // Axes in units of their own are used in place of maps, unless those show them to be nominal.
   const FileVariable first = fields.us[0];

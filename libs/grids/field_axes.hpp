@@ -15,7 +15,8 @@ struct Fields {
 };
 
 // Any other axis of length 1 is left out. Throws BadInput, with the remedy, for a longer one.
-Fields find_fields(const Dataset& dataset, const ModelOptions& options);
+// The rows and columns of tiles keep their stored order.
+Fields find_fields(const Dataset& dataset, const ModelOptions& options, bool has_tiles = false);
 
 // The same for another variable, whose two horizontal axes stay in their stored order. `cells` are
 // those of named_cells.

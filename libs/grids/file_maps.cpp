@@ -78,14 +78,22 @@ void end_at_holes(const CoordinatePair& pair, Coordinates2D& points) {
   };
 }
 
+CurvilinearGrid grid_of(const CoordinatePair& pair, Stagger stagger, const Coordinates2D& points,
+                        std::int64_t columns) try {
+  return {points, stagger, columns};
+} catch (const BadInput& error) {
+  if (points.tile_rows == 0) throw;
+  pair.x.refuse(fmt::format("by '{}' and '{}', {}", pair.x.name(), pair.y.name(), error.what()));
+}
+
 }  // namespace
 
 void set_curvilinear_axes(const CoordinatePair& pair, Stagger stagger, Coordinates2D& points,
                           std::int64_t columns, ModelAxes& axes) {
   if (!points.metres) check_latitudes(pair, points);
   check_has_positions(pair, points);
-  end_at_holes(pair, points);
-  const CurvilinearGrid& grid = axes.curvilinear.emplace(points, stagger, columns);
+  if (points.tile_rows == 0) end_at_holes(pair, points);
+  const CurvilinearGrid& grid = axes.curvilinear.emplace(grid_of(pair, stagger, points, columns));
   if (grid.first_column() + grid.columns() > columns) {
     pair.x.refuse("u has more columns around the globe than v; give --x and --y");
   }
@@ -96,9 +104,13 @@ void set_curvilinear_axes(const CoordinatePair& pair, Stagger stagger, Coordinat
   axes.y = {std::vector<double>(grid.rows()), pair.y.written_units(), y_metres};
   std::iota(axes.x.values.begin(), axes.x.values.end(), 0);
   std::iota(axes.y.values.begin(), axes.y.values.end(), 0);
-  axes.middle_row.resize(2 * points.columns);
-  points.read({{points.rows / 2, 0}, {points.rows / 2 + 1, points.columns}}, axes.middle_row.data(),
-              &axes.middle_row[points.columns]);
+  axes.middle_row.clear();
+  const std::int64_t tile_rows = points.tile_rows > 0 ? points.tile_rows : points.rows;
+  for (std::int64_t row = tile_rows / 2; row < points.rows; row += tile_rows) {
+    axes.middle_row.resize(axes.middle_row.size() + 2 * points.columns);
+    double* const x = &axes.middle_row.end()[-2 * points.columns];
+    points.read({{row, 0}, {row + 1, points.columns}}, x, x + points.columns);
+  }
   if (!points.rotation) return;
   for (const Position& axis : *points.rotation)
     axes.middle_row.insert(axes.middle_row.end(), axis.begin(), axis.end());

@@ -11,6 +11,7 @@
 #include <sstream>
 
 #include "grids/named_maps.hpp"
+#include "io/supplied_file.hpp"
 #include "io/variable_layout.hpp"
 
 namespace bw::grids {
@@ -60,12 +61,13 @@ bool is_best_read_row_by_row(const Variable& map, const Box& box) {
 // it, so it is not released.
 void read_part(const Variable& map, const Box& box, double* out) {
   constexpr std::int64_t few_rows = 4;
-  if (box.shape()[0] <= few_rows) {
+  const bool is_stored = !io::is_supplied(map.layout());
+  if (is_stored && box.shape()[0] <= few_rows) {
     std::ranges::copy(map.sample<double>(box).values(), out);
     return;
   }
   const std::int64_t columns = box.shape()[1];
-  if (is_best_read_row_by_row(map, box)) {
+  if (is_stored && is_best_read_row_by_row(map, box)) {
     for (std::int64_t j = box.lower[0]; j < box.upper[0]; ++j, out += columns)
       read_part(map, {{j, box.lower[1]}, {j + 1, box.upper[1]}}, out);
     return;

@@ -10,6 +10,8 @@
 #include <blockwork/grids/seam.hpp>
 #include <cmath>
 
+#include "io/maps/planes.hpp"
+
 namespace bw {
 namespace {
 
@@ -43,14 +45,36 @@ Array<T> read_wrapped(const ModelAxes& axes, const Variable& variable, const Box
 }
 
 // A face that is missing becomes 0, so that NaN marks only those outside the variable.
-Array<float> read_field(const ModelGrid& model, std::size_t field, const Box& cells) {
+Array<float> read_stored(const ModelGrid& model, std::size_t field, const Box& box) {
   const ModelField& stored = model.fields[field];
   const auto convert = [&](float value) {
     value *= stored.scale;
     return model.stagger != Stagger::none && !std::isfinite(value) ? 0 : value;
   };
-  const Box box = model.cells_read(field, cells);
   return read_wrapped<float>(model.axes, stored.values, box, convert, model.sea_filter(field, box));
+}
+
+// On tiles, `cells` lie in one, and the faces that it lacks come from the joined tile.
+Array<float> read_field(const ModelGrid& model, std::size_t field, const Box& cells) {
+  const Box box = model.cells_read(field, cells);
+  const detail::TileMap* const map = model.axes.tile_map();
+  if (map == nullptr) return read_stored(model, field, box);
+  Array<float> values(box, NAN);
+  const auto add = [&](std::size_t from, const detail::TilePatch& patch) {
+    grids::copy_patch<float>(
+        patch, read_stored(model, from, detail::with_plane(box, patch.cells())).values(), box,
+        values.values());
+  };
+  const std::int64_t tile = map->tile_of(cells.lower[y_axis]);
+  add(field, {detail::plane_of(box).intersect(map->bounds(tile))});
+  for (const TileSide side : tile_sides) {
+    if (model.stagger == Stagger::none || field_across(side) != field ||
+        stores_faces(model.stagger, side))
+      continue;
+    if (const std::optional<detail::TilePatch> patch = map->across(detail::plane_of(cells), side))
+      add(field_across(map->join_at(tile, side)->other_side), *patch);
+  }
+  return values;
 }
 
 std::array<Array<float>, 2> read_on_cells(const ModelGrid& model, const Box& cells) {
@@ -144,6 +168,45 @@ void take_twins(const ModelGrid& model, Array<float>& u, Array<float>& v) {
   }
 }
 
+// East and north cross a join as they are.
+std::array<Array<float>, 2> from_several_tiles(const ModelGrid& model, const detail::TileMap& map,
+                                               const Box& cells) {
+  std::array both{Array<float>(cells, NAN), Array<float>(cells, NAN)};
+  for (const detail::TilePatch& patch : map.patches_in(detail::plane_of(cells))) {
+    const std::array own = model.velocities(detail::with_plane(cells, patch.cells()));
+    for (const int c : {0, 1})
+      grids::copy_patch<float>(patch, own[c].values(), cells, both[c].values());
+  }
+  return both;
+}
+
+// NaN on land by the mask or for want of a position.
+Array<float> sea_in(const ModelGrid& model, const Box& cells) {
+  Array<float> sea(cells, 0.0F);
+  if (model.mask) apply_mask(model.axes, *model.mask, sea);
+  if (model.axes.curvilinear) mark_unusable(*model.axes.curvilinear, sea);
+  return sea;
+}
+
+// Whether the neighbor of a cell is sea, if that lies beyond the cell's tile.
+std::optional<bool> is_sea_beyond_tile(const ModelGrid& model, const Coords& cell,
+                                       const Coords& beyond) {
+  const detail::TileMap* const map = model.axes.tile_map();
+  if (map == nullptr ||
+      map->bounds(map->tile_of(cell[y_axis])).contains({beyond[y_axis], beyond[x_axis]}))
+    return std::nullopt;
+  using enum TileSide;
+  const TileSide side = beyond[x_axis] != cell[x_axis]
+                            ? (beyond[x_axis] < cell[x_axis] ? west : east)
+                            : (beyond[y_axis] < cell[y_axis] ? south : north);
+  const auto next = map->neighbor({cell[y_axis], cell[x_axis]}, side);
+  if (!next) return false;
+  const auto [j, i] = *next;
+  return !std::isnan(
+      sea_in(model, {{cell[0], cell[1], j, i}, {cell[0] + 1, cell[1] + 1, j + 1, i + 1}})
+          .values()[0]);
+}
+
 }  // namespace
 
 Variable::CellFilter ModelGrid::sea_filter(std::size_t field, const Box& box) const {
@@ -155,22 +218,23 @@ Variable::CellFilter ModelGrid::sea_filter(std::size_t field, const Box& box) co
     if (!sea) {
       Box cells = box;
       (across < 0 ? cells.lower : cells.upper)[axis] += across;
-      sea.emplace(cells, 0.0F);
-      if (mask) apply_mask(axes, *mask, *sea);
-      if (axes.curvilinear) mark_unusable(*axes.curvilinear, *sea);
+      sea = sea_in(*this, cells);
     }
     const auto is_sea = [&known = *sea](const Coords& at) {
       return !std::isnan(known(at[0], at[1], at[2], at[3]));
     };
     Coords beyond = cell;
     beyond[axis] += across;
-    return is_sea(cell) || is_sea(beyond);
+    return is_sea(cell) || is_sea_beyond_tile(*this, cell, beyond).value_or(is_sea(beyond));
   };
 }
 
 std::array<Array<float>, 2> ModelGrid::velocities(const Box& cells) const {
   if (has_heights()) throw std::invalid_argument("velocities are made from u and v, not a height");
   if (cells.lower.size() != 4) throw std::invalid_argument("a box of a model has four axes");
+  if (const detail::TileMap* map = axes.tile_map();
+      map != nullptr && map->split(cells) != std::vector{cells})
+    return from_several_tiles(*this, *map, cells);
   auto [u, v] = read_on_cells(*this, cells);
   for (std::size_t at = 0; zero_is_land && at < u.values().size(); ++at) {
     if (u.values()[at] == 0 && v.values()[at] == 0) u.values()[at] = NAN;

@@ -9,10 +9,33 @@ namespace {
 
 using Metrics = CurvilinearGrid::Metrics;
 
+// As the next. In a box of several tiles, the rows of each have their own margin.
+void for_each_row_of_tiles(const CurvilinearGrid& grid, const detail::TileMap& map, const Box& box,
+                           std::int64_t margin, const auto& visit) {
+  const grids::Planes planes(box);
+  std::vector<detail::TilePatch> own = map.patches_in(detail::plane_of(box));
+  const bool is_stacked = map.has_whole_tiles(detail::plane_of(box));
+  if (!is_stacked && !own.empty()) own.resize(own.front().is_in_place() ? 1 : 0);
+  for (const detail::TilePatch& patch : own) {
+    const Box known = is_stacked ? patch.points : detail::plane_of(box);
+    const Box inside = patch.points.intersect({{known.lower[0] + margin, known.lower[1] + margin},
+                                               {known.upper[0] - margin, known.upper[1] - margin}});
+    if (inside.cells() == 0) continue;
+    const Metrics metrics = grid.metrics(inside);
+    for (std::int64_t j = 0; j < inside.shape()[0]; ++j) {
+      for (std::int64_t k = 0; k < planes.count; ++k)
+        visit(planes.offset(k, inside.lower[0] + j, inside.lower[1]), metrics.at(j, 0),
+              inside.shape()[1]);
+    }
+  }
+}
+
 // Calls `visit(offset, metrics, count)` for each stretch of a row of `box` that lies in the grid
 // and at least `margin` cells inside the box. `offset` counts cells through the box in C order.
 void for_each_row(const CurvilinearGrid& grid, const Box& box, std::int64_t margin,
                   const auto& visit) {
+  if (const detail::TileMap* map = grid.tile_map())
+    return for_each_row_of_tiles(grid, *map, box, margin, visit);
   const auto visit_rectangle = [&](const Box& inside, const auto& for_each_of_its_rows) {
     const Metrics metrics = grid.metrics(inside);
     for_each_of_its_rows([&](std::int64_t offset, std::int64_t row) {

@@ -5,6 +5,7 @@
 
 #include <array>
 #include <blockwork/array.hpp>
+#include <blockwork/detail/tile_map.hpp>
 #include <blockwork/fold.hpp>
 #include <blockwork/grids/staggering.hpp>
 #include <functional>
@@ -41,6 +42,12 @@ struct Coordinates2D {
   // it is for some rows of a larger grid.
   std::optional<std::array<std::int64_t, 2>> ring{};
 
+  // If the rows are those of several tiles, one after another: how many each has.
+  std::int64_t tile_rows = 0;
+
+  // For a grid that is defined by a formula. If set, positions() gives what it returns.
+  std::function<std::vector<Position>(const Box&)> exact_positions{};
+
   // Coordinates that are already in memory, in C order. Throws std::invalid_argument unless both
   // have rows * columns values.
   static Coordinates2D in_memory(std::int64_t rows, std::int64_t columns, std::vector<double> x,
@@ -52,6 +59,11 @@ struct Coordinates2D {
   std::vector<Position> positions(const Box& box) const;
 };
 
+// The joins of points that have `tile_rows`, by the rules of docs/spec/tiles.md. It reads only the
+// outermost and the middle rows and columns of each tile. Throws BadInput for what that page
+// refuses.
+Tiles find_tiles(const Coordinates2D& points);
+
 // Make it before Job::run. Its geometry is then computed when a cell is first asked for, a tile at
 // a time, into memory that all of a machine's workers share. No worker depends on another's
 // finishing, so one that dies or is stopped holds nobody up. Copies share the geometry, and threads
@@ -61,11 +73,15 @@ struct Coordinates2D {
 // are carried along. A box may reach outside the grid, as ghost bounds do: columns then wrap if
 // the grid is periodic, and all else outside is NaN. Every call that takes one throws
 // std::invalid_argument if it has fewer than two axes, and passes on what reading throws.
+//
+// On a grid of tiles, a box is either several whole tiles, or lies in the plane of the tile that
+// has its middle row. Beyond that tile's sides it then has the cells of the joined ones, as a ghost
+// swap gives them; but `turn` and `gradient` are NaN there.
 class CurvilinearGrid {
  public:
   // `points` are the cells' own. This reads only their outermost columns and last rows, to find a
-  // seam and a fold.
-  explicit CurvilinearGrid(Coordinates2D points);
+  // seam and a fold; or if they have `tile_rows`, calls find_tiles.
+  explicit CurvilinearGrid(const Coordinates2D& points);
 
   // `points` are those of a staggered u, for a model that writes no others. Unless they close
   // around the globe, the grid has `columns` columns of cells.
@@ -82,6 +98,7 @@ class CurvilinearGrid {
   // Whether it has a fold that fold() cannot give, since columns are lacking or rows are reversed.
   bool has_fold_as_edge() const;
   bool spherical() const;
+  const detail::TileMap* tile_map() const;  // null unless it has tiles
 
   // Replaces components that point toward rising columns and rows with new arrays of east and north
   // ones (on a plane, along x and y). Both become NaN along the grid's edges, beside missing points

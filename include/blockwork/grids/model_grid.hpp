@@ -129,6 +129,7 @@ struct ModelAxes {
   std::optional<double> least_longitude;
   // With 2-D coordinates, the values of `x` and `y` above only count the columns and rows.
   std::optional<CurvilinearGrid> curvilinear;
+  bool is_healpix = false;  // whose twelve tiles the files keep along one axis, in nested order
   std::vector<double> middle_row{};  // its x, y and any rotation, which tell such grids apart
   // As the files have them, before anything is left out. An axis that they lack has no name.
   std::vector<std::string> input_dimensions{};
@@ -139,6 +140,13 @@ struct ModelAxes {
   Coords shape() const;
   bool periodic() const { return curvilinear ? curvilinear->periodic() : x_is_closed; }  // in x
   std::optional<Fold> fold() const { return curvilinear ? curvilinear->fold() : std::nullopt; }
+  // For Grid::tiles. The axis y then has the rows of all tiles: see tiles.hpp.
+  std::optional<Tiles> tiles() const {
+    return tile_map() != nullptr ? std::optional(tile_map()->tiles()) : std::nullopt;
+  }
+  const detail::TileMap* tile_map() const {
+    return curvilinear ? curvilinear->tile_map() : nullptr;
+  }
   // Where a field or the mask has the values of a box, which may reach outside the grid. Columns
   // wrap if it is periodic, and what the variable lacks is left out.
   std::vector<StoredPart> stored_parts(const Variable& variable, const Box& cells) const;
@@ -181,7 +189,8 @@ struct ModelGrid {
   // The eastward and northward velocities (on a plane, along x and y) of a box of the four axes,
   // with the bits that the census starts from. Both are NaN on land. The box may reach outside the
   // grid, as ghost bounds do: columns then wrap if the grid is periodic, a point that repeats a
-  // cell across the north fold has that cell's values, and all else outside is NaN. Throws
+  // cell across the north fold has that cell's values, and all else outside is NaN. On
+  // tiles, a box means what it does to a CurvilinearGrid. Throws
   // std::invalid_argument if the model has heights, and passes on what reading throws. Throws
   // BadInput for a fill value that xarray has written as a number.
   std::array<Array<float>, 2> velocities(const Box& cells) const;

@@ -4,6 +4,7 @@
 
 #include <array>
 #include <blockwork/array.hpp>
+#include <blockwork/tiles.hpp>
 #include <cmath>
 #include <cstdint>
 #include <limits>
@@ -19,6 +20,14 @@ enum class Stagger : std::uint8_t {
 
 // Cell n lies between the faces n + first_face(stagger) and n + first_face(stagger) + 1.
 constexpr std::int64_t first_face(Stagger stagger) { return stagger == Stagger::after ? -1 : 0; }
+
+// Whether a tile has the faces along that side of its own. It takes the others from the joined
+// tile.
+constexpr bool stores_faces(Stagger stagger, TileSide side) {
+  return (side == TileSide::west || side == TileSide::south) == (stagger == Stagger::before);
+}
+// The velocity that flows through the faces along a side: 0 for u, and 1 for v.
+constexpr std::size_t field_across(TileSide side) { return side <= TileSide::east ? 0 : 1; }
 
 // The u and v of one cell, from its four faces. A face whose value is not finite is closed, and
 // counts as 0. If all four are 0, the cell is land and both components are NaN.
