@@ -135,9 +135,10 @@ struct Request {
 
   void describe(CLI::App& app) {
     app.footer(bw::RunOptions::help());
-    app.add_option("FILE", files,
-                   "NetCDF files or Zarr stores, in order of time; and any grid file. "
-                   "A quoted pattern, or @LIST with a name on each line, stands for many");
+    app.add_option(
+        "FILE", files,
+        "NetCDF files, Zarr stores or MITgcm's raw files, in order of time; and any grid file. "
+        "A quoted pattern, or @LIST with a name on each line, stands for many");
     app.add_option("-o,--output", catalog, "the catalog to write: .csv, .parquet, .nc or .zarr");
     // It is off because a run replaces its outputs. Give it when the record has grown, and the job
     // costs only the new snapshots (journal/appending.md).
@@ -155,7 +156,8 @@ struct Request {
            "only these ranges of coordinates, as in time=2019-02:2019-06,depth=0:200,y=-50:-30")
         ->allow_extra_args(false);
     app.add_option("--synthetic", synthetic, "T,Z,Y,X: a made-up ocean in place of files");
-    app.add_option("--blocks", blocks, "T,Z,Y,X: how many along each axis; chosen if left out");
+    app.add_option("--blocks", blocks,
+                   "T,Z,Y,X: how many along each axis of a tile; chosen if left out");
     app.add_option("--window", layout.window_snapshots, "snapshots at a time; chosen if left out")
         ->transform(whole_number(1, INT32_MAX));
     app.add_option("--batch", layout.batch_levels, "levels at a time; chosen if left out")
@@ -307,7 +309,10 @@ class PlannedCensus : public Census {
     std::int64_t eddies = 0;
     for (const Catalog& one : catalogs(result)) eddies += one.row_count;
     result.notes["eddies"] = eddies;
-    result.notes["blocks"] = fmt::format("{}", fmt::join(config_.layout.grid.blocks, ","));
+    bw::Coords blocks = config_.layout.grid.blocks;
+    if (const auto& tiles = config_.layout.grid.tiles)
+      blocks[y_axis] /= tiles->count;  // as --blocks
+    result.notes["blocks"] = fmt::format("{}", fmt::join(blocks, ","));
     result.notes["windows"] = bw::Decomposition(config_.layout.grid).window_count();
     if (!request_.catalog.empty()) result.notes["catalog"] = request_.catalog;
     if (request_.atlas.links) result.notes["links"] = *request_.atlas.links;

@@ -27,11 +27,11 @@ class Feed {
   // Each of `out` starts at the westmost ghost. What lies outside the grid is left as it is.
   void unpack(std::int64_t first_row, std::span<const Components<float*>> out) {
     for (const Patch& patch : field_.ghosts) {
-      if (!patch.is_across_fold) copy_ghosts(patch, first_row, out);
+      if (patch.kind == Patch::Kind::beside) copy_ghosts(patch, first_row, out);
     }
     unpack_reach(first_row, out);
     for (const Patch& patch : field_.ghosts) {
-      if (patch.is_across_fold) copy_ghosts(patch, first_row, out);
+      if (patch.kind == Patch::Kind::across_fold) copy_ghosts(patch, first_row, out);
     }
   }
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "census/analysis/tears.hpp"
 #include "census/kernel.hpp"
 
 namespace census {
@@ -11,13 +12,14 @@ namespace {
 struct Strip {
   Rect rect;
   Rect ghosts;  // where they lie for that one, which differs across the seam or the fold
-  bool is_across_fold = false;  // They then come in reverse order.
+  Patch::Kind kind = Patch::Kind::beside;       // Across the fold they come in reverse order.
+  const bw::detail::TilePatch* turn = nullptr;  // if that one's tile lies another way round
 };
 
 // A message has a patch for each snapshot and strip. Each is this, and then u and v.
 struct PatchHeader {
   std::int32_t snapshot = 0;  // of those of the box
-  std::int32_t is_across_fold = 0;
+  Patch::Kind kind{};
   Rect rect;
 };
 
@@ -59,7 +61,7 @@ void add_strips_across(const bw::Fold& fold, const bw::Decomposition& decomposit
     const bw::Coords shape = common.shape();
     strips.push_back({{common.lower[0], common.lower[1], shape[0], shape[1]},
                       {lower(0), lower(1), shape[0], shape[1]},
-                      true});
+                      Patch::Kind::across_fold});
   }
 }
 
@@ -94,6 +96,52 @@ void reverse_each_level(const bw::Box& box, const RectCopy& copy) {
   }
 }
 
+// What a block on tiles needs of others, and around a tear also of itself.
+std::vector<bw::detail::TileRoutes::Wanted> wanted_on_tiles(const bw::detail::TileMap& map,
+                                                            std::int64_t width, bool has_margin,
+                                                            const bw::Box& own) {
+  const Rect rect = Rect::of_plane(own);
+  std::vector<bw::detail::TileRoutes::Wanted> wanted;
+  for (const auto& patch :
+       map.unfold(map.tile_of(rect.first_row), rect.widened(width).box()).patches)
+    wanted.push_back({patch, static_cast<int>(Patch::Kind::beside)});
+  if (has_margin) wanted.erase(wanted.begin());  // which is of its own tile
+  for (const bw::Box& cells : Tears(map, rect, width).sources())
+    wanted.push_back({{cells}, static_cast<int>(Patch::Kind::around_tear)});
+  return wanted;
+}
+
+void add_strips_on_tiles(const bw::detail::TileRoutes& routes, bw::BlockId from, bw::BlockId to,
+                         std::vector<Strip>& strips) {
+  for (const auto& route : routes.from(from)) {
+    const auto kind = static_cast<Patch::Kind>(route.kind);
+    const bool has_it = from == to && kind == Patch::Kind::beside && route.patch.is_in_place();
+    if (route.to != routes.place_of(to) || has_it) continue;
+    strips.push_back({Rect::of_plane(route.patch.cells()), Rect::of_plane(route.patch.points), kind,
+                      route.patch.is_turned() ? &route.patch : nullptr});
+  }
+}
+
+void turn_each_level(const bw::Box& box, const RectCopy& copy, const bw::detail::TilePatch& turn) {
+  const Rect points = Rect::of_plane(turn.points);
+  const auto place_of = [&](const std::array<std::int64_t, 2>& step) {
+    return step[0] * copy.rect.columns + step[1];
+  };
+  const std::int64_t first = place_of(turn.cell_at(points.first_row, points.first_column)) -
+                             place_of({copy.rect.first_row, copy.rect.first_column});
+  std::vector<float> cells(points.cells());
+  for (std::byte* out : copy.out) {
+    for (std::int64_t k = 0; k < box.shape()[depth_axis]; ++k) {
+      std::memcpy(cells.data(), out, cells.size() * sizeof(float));
+      for (std::int64_t j = 0; j < points.rows; ++j) {
+        for (std::int64_t i = 0; i < points.columns; ++i, out += sizeof(float))
+          std::memcpy(out, &cells[first + j * place_of(turn.down) + i * place_of(turn.along)],
+                      sizeof(float));
+      }
+    }
+  }
+}
+
 // The positions along `axis` of the blocks within the ghost layer of the one at `position`.
 std::vector<std::int64_t> positions_near(const bw::Decomposition& decomposition, Axis axis,
                                          std::int64_t position) {
@@ -113,9 +161,26 @@ std::vector<std::int64_t> positions_near(const bw::Decomposition& decomposition,
 
 }  // namespace
 
+GhostRoutes::GhostRoutes(const bw::Decomposition& decomposition, const Source& source)
+    : only_seam(source.has_margin()), fold(source.axes().fold()) {
+  if (const bw::detail::TileMap* map = source.axes().tile_map()) {
+    on_tiles = std::make_shared<bw::detail::TileRoutes>(
+        decomposition,
+        std::bind_front(wanted_on_tiles, *map, decomposition.grid().ghost[x_axis], only_seam));
+  }
+}
+
 bw::Links ghost_links(const bw::Decomposition& decomposition, const GhostRoutes& routes) {
   const bool only_seam = routes.only_seam;
   const bw::Grid& grid = decomposition.grid();
+  const bw::Bytes identity =
+      bw::to_bytes(std::string("census ghosts"), grid, only_seam, routes.fold);
+  if (const auto& tiles = routes.on_tiles) {
+    return bw::Links::by_rule(
+        decomposition.block_count(),
+        {identity, std::bind_front(&bw::detail::TileRoutes::targets_of, tiles),
+         std::bind_front(&bw::detail::TileRoutes::sources_of, tiles)});
+  }
   std::array<std::vector<std::vector<std::int64_t>>, bw::max_axes> near;
   for (const Axis axis : {y_axis, x_axis}) {
     for (std::int64_t position = 0; position < grid.blocks[axis]; ++position) {
@@ -141,8 +206,7 @@ bw::Links ghost_links(const bw::Decomposition& decomposition, const GhostRoutes&
   };
   return bw::Links::by_rule(
       decomposition.block_count(),
-      {bw::to_bytes(std::string("census ghosts"), grid, routes),
-       std::bind_front(linked, Linked::targets),
+      {identity, std::bind_front(linked, Linked::targets),
        routes.fold ? std::bind_front(linked, Linked::sources) : bw::Links::TargetsOf()});
 }
 
@@ -160,7 +224,8 @@ void send_ghosts(const bw::Box& box,
   strips.reserve(outbox.links().size());
   places.reserve(outbox.links().size());
   for (const bw::BlockId to : outbox.links()) {
-    add_strips(block.decomposition(), block.id(), to, routes.only_seam, strips);
+    routes.on_tiles ? add_strips_on_tiles(*routes.on_tiles, block.id(), to, strips)
+                    : add_strips(block.decomposition(), block.id(), to, routes.only_seam, strips);
     if (routes.fold) add_strips_across(*routes.fold, block.decomposition(), block.id(), to, strips);
     const std::span added = std::span(strips).subspan(places.size());
     if (added.empty()) continue;
@@ -174,8 +239,8 @@ void send_ghosts(const bw::Box& box,
   for (std::int64_t t = box.lower[time_axis]; t < box.upper[time_axis]; ++t) {
     std::vector<RectCopy> copies(strips.size());
     for (std::size_t i = 0; i < strips.size(); ++i) {
-      const PatchHeader header{static_cast<std::int32_t>(t - box.lower[time_axis]),
-                               strips[i].is_across_fold ? 1 : 0, strips[i].ghosts};
+      const PatchHeader header{static_cast<std::int32_t>(t - box.lower[time_axis]), strips[i].kind,
+                               strips[i].ghosts};
       std::memcpy(places[i], &header, sizeof header);
       std::byte* const u = places[i] + sizeof header;
       copies[i] = {strips[i].rect, {u, u + component_bytes(box, header.rect)}};
@@ -183,7 +248,8 @@ void send_ghosts(const bw::Box& box,
     }
     copy_rects(*open(t), box, copies);
     for (std::size_t i = 0; i < strips.size(); ++i) {
-      if (strips[i].is_across_fold) reverse_each_level(box, copies[i]);
+      if (strips[i].kind == Patch::Kind::across_fold) reverse_each_level(box, copies[i]);
+      if (strips[i].turn != nullptr) turn_each_level(box, copies[i], *strips[i].turn);
     }
   }
 }
@@ -198,8 +264,7 @@ std::vector<std::vector<Patch>> receive_ghosts(const bw::Box& box, bw::Inbox<Gho
       std::memcpy(&header, next, sizeof header);
       const std::byte* const u = next + sizeof header;
       const std::size_t bytes = component_bytes(box, header.rect);
-      snapshots.at(header.snapshot)
-          .push_back({header.rect, {u, u + bytes}, header.is_across_fold != 0});
+      snapshots.at(header.snapshot).push_back({header.rect, {u, u + bytes}, header.kind});
       next = u + 2 * bytes;
     }
   }

@@ -4,6 +4,7 @@
 // ghosts are read straight into messages, and are used from where those arrive.
 
 #include <blockwork/block.hpp>
+#include <blockwork/detail/tile_map.hpp>
 #include <blockwork/links.hpp>
 #include <blockwork/messages.hpp>
 
@@ -13,16 +14,26 @@ namespace census {
 
 // Some of a block's ghosts, through all the levels of a batch.
 struct Patch {
+  enum class Kind : std::int32_t {
+    beside,
+    across_fold,  // It then replaces whatever else the block has of those points.
+    around_tear,  // It is only for tears.hpp, and `rect` is where its cells lie in their own tile.
+  };
+
   Rect rect;                           // across the seam, its columns lie outside the grid
   Components<const std::byte*> cells;  // floats in C order, inside a message
-  bool is_across_fold = false;  // It then replaces whatever else the block has of those points.
+  Kind kind = Kind::beside;
 };
 
 using GhostMessage = std::span<const std::byte>;
 
 struct GhostRoutes {
-  bool only_seam = false;  // and the fold, for blocks whose readers have a margin
-  std::optional<bw::Fold> fold{};
+  GhostRoutes(const bw::Decomposition& decomposition, const Source& source);
+
+  bool only_seam;  // and the fold, for blocks whose readers have a margin
+  std::optional<bw::Fold> fold;
+  // On a grid of tiles, these are all the routes. Their kinds are those of Patch.
+  std::shared_ptr<const bw::detail::TileRoutes> on_tiles;
 };
 
 // Links each block to those whose ghost layers hold any of its cells.

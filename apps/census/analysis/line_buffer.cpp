@@ -115,6 +115,11 @@ Rows LineBuffer::smoothed(int row, int component, std::int64_t column) const {
   return {south[0] + offset, south[1] + offset, south[2] + offset};
 }
 
+Components<float*> LineBuffer::latest_smoothed(int row, std::int64_t column) {
+  float* const u = slots_.end()[row - step_rows - 2 * passes_] + first_column_ + column;
+  return {u, u + v_offset_};
+}
+
 Lines LineBuffer::lines_from(std::int64_t slot_from_end) const {
   return {&slots_.end()[-slot_from_end], v_offset_, groups_, first_column_,
           first_column_ + columns_,      passes_};

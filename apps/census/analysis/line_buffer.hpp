@@ -36,6 +36,7 @@ class LineBuffer {
   // The three latest rows that have had every pass, as of the step's new row number `row`. They
   // start at `column`.
   Rows smoothed(int row, int component, std::int64_t column) const;
+  Components<float*> latest_smoothed(int row, std::int64_t column);  // the northern one of those
 
  private:
   Lines lines_from(std::int64_t slot_from_end) const;

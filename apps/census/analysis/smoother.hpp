@@ -2,6 +2,7 @@
 
 #include "census/analysis/feed.hpp"
 #include "census/analysis/line_buffer.hpp"
+#include "census/analysis/tears.hpp"
 
 namespace census {
 
@@ -18,6 +19,7 @@ class Smoother {
   void sweep(std::int64_t level, const auto& visit) {
     feed_.start_level(level);
     lines_.restart();
+    if (tears_) tears_->smooth(level - field_.bounds.lower[depth_axis], passes_, land_);
     for (first_ = -reach_; first_ < own_.rows + reach_; first_ += step_rows) {
       unpack();
       smooth();
@@ -36,7 +38,10 @@ class Smoother {
 
   const Field& field_;
   Rect own_ = Rect::of(field_.bounds);
-  std::int64_t grid_rows_;
+  // Only these rows may have values. Those outside `whole_rows_` may also lack some.
+  Rect rows_with_values_;
+  Rect whole_rows_ = rows_with_values_;
+  std::optional<Tears> tears_;
   std::int64_t passes_;
   std::int64_t reach_;
   Land land_;

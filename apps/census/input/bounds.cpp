@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <blockwork/errors.hpp>
 
+#include "census/input/tile_edges.hpp"
+
 namespace census {
 namespace {
 
@@ -43,6 +45,10 @@ std::string name_of_cell(const Axes& axes, std::int64_t row, std::int64_t column
     const auto [x, y] = grid->coordinates(Rect{row, column, 1, 1}.box());
     place = {x(row, column), y(row, column)};
     if (axes.x.places.empty()) first_column += grid->first_column();
+  }
+  if (const bw::detail::TileMap* map = axes.tile_map()) {
+    return fmt::format("row {} and column {} of tile {} (x = {:.6g}, y = {:.6g})",
+                       row % map->rows(), column, map->tile_of(row), place[0], place[1]);
   }
   return fmt::format("row {} and column {} (x = {:.6g}, y = {:.6g})",
                      axes.y.cut_off + axes.y.place_of(row), first_column + axes.x.place_of(column),
@@ -91,6 +97,8 @@ class Band {
     for (std::size_t field = 0; field < model_.fields.size(); ++field)
       values_[field] =
           stored.values(field, Rect::of(model_.cells_read(field, stored.box_of(cells))));
+    if (model_.axes.tile_map() != nullptr && model_.stagger != bw::Stagger::none)
+      take_faces_beyond_tile(stored, cells);
   }
 
   // A point of the cell that passes the bound, unless a missing value makes the cell land.
@@ -119,6 +127,19 @@ class Band {
   }
 
  private:
+  void take_faces_beyond_tile(const StoredLevel& stored, const Rect& cells) {
+    for (const bw::TileSide side : bw::tile_sides) {
+      if (bw::stores_faces(model_.stagger, side)) continue;
+      const Rect line = Rect::of_plane(bw::detail::TileMap::beyond(cells.box(), side));
+      for (std::int64_t at = 0;
+           const float face : values_beyond(model_, stored.box_of(cells), side)) {
+        values_[bw::field_across(side)](line.first_row + at / line.columns,
+                                        line.first_column + at % line.columns) = face;
+        ++at;
+      }
+    }
+  }
+
   const ModelGrid& model_;
   bool admits_overflow_;
   Components<bw::Array<float>> values_;

@@ -1,5 +1,6 @@
 #include "census/input/converting_reader.hpp"
 
+#include "census/input/tile_edges.hpp"
 #include "census/kernel.hpp"
 
 namespace census {
@@ -31,6 +32,8 @@ ConvertingReader::ConvertingReader(const ModelGrid& model, const ReaderBox& box)
     rows_ahead_[c] = model.cells_read(c, box.own).upper[y_axis] - box.own.upper[y_axis];
   }
   if (model.axes.curvilinear) metrics_ = model.axes.curvilinear->metrics(box.reach);
+  if (const bw::detail::TileMap* map = model.axes.tile_map())
+    tile_ = Rect::of_plane(map->bounds(map->tile_of(reach_.first_row)));
   if (model.mask) mask_rows_.emplace(model, *model.mask);
 }
 
@@ -41,9 +44,11 @@ bool ConvertingReader::make_row(std::int64_t level, std::int64_t row, float* u, 
 }
 
 Components<Plane> ConvertingReader::read(std::int64_t level, const Rect& rect) {
-  // A strip for a neighbor needs only the chunks at one side of the block.
+  // A strip for a neighbor needs only the chunks at one side of the block. The cells of tiles
+  // may be put together as they are asked for, so there it takes no more rows than it needs.
   if (level != level_ || selected_.intersect(rect) != rect)
-    select(level, {reach_.first_row, rect.first_column, reach_.rows, rect.columns});
+    select(level,
+           tile_ ? rect : Rect{reach_.first_row, rect.first_column, reach_.rows, rect.columns});
   const std::int64_t stride = round_up(rect.columns, lanes);
   for (std::vector<float>& values : canvas_)
     values.resize(std::max<std::size_t>(values.size(), rect.rows * stride));
@@ -69,20 +74,28 @@ void ConvertingReader::apply_mask(const Rect& row, float* cells) {
   mark_masked(mask_.data(), row.columns, cells);
 }
 
-std::vector<float> ConvertingReader::heights_out_of_reach(const Rect& row) const {
-  const auto unpack = [&](const bw::Variable& variable, const bw::Box& box, auto* out) {
-    ModelRows rows(model_, variable);
-    rows.select(box);
-    rows.unpack(row.first_row, row.first_column, row.columns, out);
+bw::Box ConvertingReader::in_this_level(const Rect& rect) const {
+  return slice_of(rect, snapshot_, level_);
+}
+
+void ConvertingReader::put_beyond_ends(const Rect& row, float* cells) const {
+  if (!selected_.has_row(row.first_row)) return;
+  const auto put = [&](bw::TileSide side, std::int64_t column) {
+    const std::vector<float>& line = beyond_[static_cast<std::size_t>(side)];
+    if (!line.empty() && column >= row.first_column && column < row.first_column + row.columns)
+      cells[column - row.first_column] = line[row.first_row - selected_.first_row];
   };
-  std::vector<float> heights(row.columns + lanes);
-  unpack(model_.fields[0].values, slice_of(row, snapshot_, level_), heights.data());
-  heights.resize(row.columns);
-  if (!model_.mask) return heights;
-  std::vector<double> mask(row.columns);
-  unpack(*model_.mask, slice_of(row, 0, level_of(*model_.mask)), mask.data());
-  mark_masked(mask.data(), row.columns, heights.data());
-  return heights;
+  put(bw::TileSide::west, -1);
+  put(bw::TileSide::east, selected_.first_column + selected_.columns);
+}
+
+void ConvertingReader::put_row_beyond(const Rect& row, float* cells) const {
+  const auto side = row.first_row < selected_.first_row ? bw::TileSide::south : bw::TileSide::north;
+  const Rect known = row.intersect({row.first_row, selected_.first_column, 1, selected_.columns});
+  std::fill_n(cells, row.columns, undefined);
+  std::copy_n(
+      &beyond_[static_cast<std::size_t>(side)].at(known.first_column - selected_.first_column),
+      known.columns, cells + (known.first_column - row.first_column));
 }
 
 void ConvertingReader::select(std::int64_t level, const Rect& rect) {
@@ -91,7 +104,15 @@ void ConvertingReader::select(std::int64_t level, const Rect& rect) {
   next_ = {};
   const bw::Box slice = slice_of(rect, snapshot_, level);
   for (std::size_t c = 0; c < fields_.size(); ++c)
-    fields_[c].select(model_.cells_read(c, slice), watch_.range_of(c, level));
+    fields_[c].select(in_tile_of(slice, model_.axes, model_.cells_read(c, slice)),
+                      watch_.range_of(c, level));
+  for (const bw::TileSide side : bw::tile_sides) {
+    const bool has_faces = model_.stagger != bw::Stagger::none;
+    if (!tile_ || (has_faces ? bw::stores_faces(model_.stagger, side) : !model_.has_heights()))
+      continue;
+    beyond_[static_cast<std::size_t>(side)] = values_beyond(
+        model_, slice, side, has_faces ? watch_.range_of(bw::field_across(side), level) : nullptr);
+  }
   if (!mask_rows_ || !model_.mask) return;
   mask_rows_->select(
       slice_of(model_.has_heights() ? rect.widened(1) : rect, 0, level_of(*model_.mask)));

@@ -34,8 +34,14 @@ class ConvertingReader : public Reader {
   }
   // Applies --mask, if it was given, to a rectangle of one row.
   void apply_mask(const Rect& row, float* cells);
-  // The stored heights of any rectangle of one row, with --mask applied. It is slow.
-  std::vector<float> heights_out_of_reach(const Rect& row) const;
+  bw::Box in_this_level(const Rect& rect) const;
+
+  // On a grid of tiles: the one that it reads.
+  const std::optional<Rect>& tile() const { return tile_; }
+  // These set the values that lie beyond the tile (tile_edges.hpp). The first is for the two ends
+  // of a row that is in the tile, and the second for a row that is not.
+  void put_beyond_ends(const Rect& row, float* cells) const;
+  void put_row_beyond(const Rect& row, float* cells) const;
 
  private:
   void select(std::int64_t level, const Rect& rect);
@@ -48,6 +54,8 @@ class ConvertingReader : public Reader {
   std::int64_t snapshot_;
   Rect reach_;
   std::optional<Metrics> metrics_;
+  std::optional<Rect> tile_;
+  std::array<std::vector<float>, 4> beyond_;  // each side of the selected rectangle
   LostLandWatch watch_;
   std::int64_t level_ = -1;
   Rect selected_;

@@ -7,6 +7,7 @@
 #include "census/input/lost_land.hpp"
 #include "census/input/model_readers.hpp"
 #include "census/input/model_rows.hpp"
+#include "census/input/tile_edges.hpp"
 #include "census/kernel.hpp"
 
 namespace census {
@@ -45,11 +46,10 @@ class FileSource : public Source {
   }
 
   void prefetch(const bw::Box& box) override {
-    if (is_remote_) prefetch_whole_levels(box);
+    if (is_remote_ && axes().tile_map() == nullptr) prefetch_whole_levels(box);
     for (std::size_t c = 0; c < model_.fields.size(); ++c) {
       const bw::Variable& values = model_.fields[c].values;
-      const bw::Box cells = model_.cells_read(c, with_margin(box));
-      for (const bw::StoredPart& part : axes().stored_parts(values, cells))
+      for (const bw::StoredPart& part : axes().stored_parts(values, cells_read(c, box)))
         values.prefetch(part.box);
     }
   }
@@ -57,8 +57,7 @@ class FileSource : public Source {
   bool is_on_its_way(const bw::Box& box) const override {
     for (std::size_t c = 0; c < model_.fields.size(); ++c) {
       const bw::Variable& values = model_.fields[c].values;
-      const bw::Box cells = model_.cells_read(c, with_margin(box));
-      for (const bw::StoredPart& part : axes().stored_parts(values, cells)) {
+      for (const bw::StoredPart& part : axes().stored_parts(values, cells_read(c, box))) {
         if (values.is_on_its_way(part.box)) return true;
       }
     }
@@ -101,12 +100,17 @@ class FileSource : public Source {
   const bw::Variable& u() const { return model_.fields.front().values; }
   const bw::Variable& v() const { return model_.fields.back().values; }
 
-  bw::Box with_margin(bw::Box box) const {
+  bw::Box cells_read(std::size_t field, const bw::Box& box) const {
+    return in_tile_of(box, axes(), model_.cells_read(field, with_margin(box)));
+  }
+
+  bw::Box with_margin(const bw::Box& own) const {
+    bw::Box box = own;
     for (const Axis axis : {y_axis, x_axis}) {
       box.lower[axis] = std::max<std::int64_t>(box.lower[axis] - margin_, 0);
       box.upper[axis] = std::min(box.upper[axis] + margin_, axes().shape()[axis]);
     }
-    return box;
+    return in_tile_of(own, axes(), box);
   }
 
   ModelGrid model_;

@@ -3,6 +3,7 @@
 #include "census/input/cell_velocities.hpp"
 #include "census/input/converting_reader.hpp"
 #include "census/input/model_readers.hpp"
+#include "census/input/tile_edges.hpp"
 #include "census/kernel.hpp"
 
 namespace census {
@@ -22,8 +23,9 @@ class GeostrophicReader : public ConvertingReader {
     if (!grid) return;
     factors_ = geometry.factors_of(box.reach);
     const Rect wide = Rect::of(box.reach).widened(1);
-    const std::int64_t south = std::max<std::int64_t>(wide.first_row, 0);
-    const std::int64_t north = std::min(wide.first_row + wide.rows, grid->rows());
+    const Rect known = wide.intersect(tile().value_or(Rect{0, 0, grid->rows(), grid->columns()}));
+    const std::int64_t south = known.first_row;
+    const std::int64_t north = south + known.rows;
     const auto add = [&](std::int64_t column, std::int64_t inside, std::int64_t count) {
       stretches_.emplace_back(Rect{south, column, north - south, count},
                               grid->metrics({{south, inside}, {north, inside + count}}));
@@ -53,8 +55,13 @@ class GeostrophicReader : public ConvertingReader {
   void add_heights(const Rect& wide) {
     std::ranges::rotate(heights_.rows, heights_.rows.begin() + 1);
     float* const cells = heights_.rows[2] - 1;
-    rows_of(0).unpack(wide.first_row, wide.first_column, wide.columns, cells);
-    apply_mask(wide, cells);
+    if (tile() && !tile()->has_row(wide.first_row)) {
+      put_row_beyond(wide, cells);
+    } else {
+      rows_of(0).unpack(wide.first_row, wide.first_column, wide.columns, cells);
+      apply_mask(wide, cells);
+      if (tile()) put_beyond_ends(wide, cells);
+    }
     if (fold_ && wide.first_row >= fold_->last_row()) copy_from_twins(*fold_, wide, cells);
     to_metres(cells + 1, wide.columns - 2, model().fields[0].scale, model().zero_is_land);
     for (const auto& [rect, metrics] : stretches_) {
@@ -68,12 +75,9 @@ class GeostrophicReader : public ConvertingReader {
   }
 
   void copy_from_twins(const bw::Fold& fold, const Rect& wide, float* cells) const {
-    const std::optional<bw::CurvilinearGrid>& grid = model().axes.curvilinear;
     for (const bw::Fold::Part& part : fold.repeats_in(wide.box())) {
-      const bw::Box& twins = part.cells;
-      std::vector<float> heights =
-          heights_out_of_reach({twins.lower[0], twins.lower[1], 1, twins.cells()});
-      if (grid) mark_unusable(grid->metrics(twins).usable, twins.cells(), heights.data());
+      const std::vector<float> heights =
+          heights_at_sea(model(), in_this_level(Rect::of_plane(part.cells)));
       std::ranges::reverse_copy(heights, cells + (part.points.lower[1] - wide.first_column));
     }
   }

@@ -29,6 +29,9 @@ struct Rect {
     return {box.lower[y_axis], box.lower[x_axis], box.upper[y_axis] - box.lower[y_axis],
             box.upper[x_axis] - box.lower[x_axis]};
   }
+  static Rect of_plane(const bw::Box& box) {  // of (row, column), as box() gives it
+    return {box.lower[0], box.lower[1], box.shape()[0], box.shape()[1]};
+  }
   bw::Box box() const {
     return {{first_row, first_column}, {first_row + rows, first_column + columns}};
   }

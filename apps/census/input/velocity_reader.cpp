@@ -26,6 +26,7 @@ class VelocityReader : public ConvertingReader {
       : ConvertingReader(model, box), faces_(box.reach.shape()[x_axis]) {
     if (turned_)
       stored_.turn_row_bytes = metrics_at(box.own.lower[y_axis], box.own.lower[x_axis]).row_bytes;
+    if (is_joined(bw::TileSide::west, bw::TileSide::east)) return;
     for (std::int64_t i = box.reach.lower[x_axis]; staggered_ && i < box.reach.upper[x_axis]; ++i) {
       if (lacks_face(model.axes.x, i, u_faces_, period_)) columns_that_lack_a_face_.push_back(i);
     }
@@ -36,12 +37,13 @@ class VelocityReader : public ConvertingReader {
     const auto [row, west, rows, columns] = rect;
     auto& [us, south, north] = faces_.rows;
     rows_of(0).unpack(row, west + shift_, columns + (staggered_ ? 1 : 0), us);
+    if (staggered_ && tile()) put_beyond_ends({row, west + shift_, 1, columns + 1}, us);
     if (staggered_ && follows) {
       std::swap(south, north);
     } else {
-      rows_of(1).unpack(row + shift_, west, columns, south);
+      unpack_v({row + shift_, west, 1, columns}, south);
     }
-    if (staggered_) rows_of(1).unpack(row + shift_ + 1, west, columns, north);
+    if (staggered_) unpack_v({row + shift_ + 1, west, 1, columns}, north);
     stored_.u = us;
     stored_.v = {south, north};
     if (turned_) stored_.turn = metrics_at(row, west).turn;
@@ -52,6 +54,24 @@ class VelocityReader : public ConvertingReader {
     if (staggered_) mark_cells_that_lack_a_face(rect, u);
   }
 
+  void unpack_v(const Rect& row, float* out) {
+    if (tile() && !tile()->has_row(row.first_row)) return put_row_beyond(row, out);
+    rows_of(1).unpack(row.first_row, row.first_column, row.columns, out);
+  }
+
+  // On tiles, a cell lacks a face only at an open side.
+  bool is_joined(bw::TileSide if_after, bw::TileSide if_before) const {
+    const bw::detail::TileMap* const map = model().axes.tile_map();
+    return map != nullptr && map->join_at(map->tile_of(tile().value().first_row),
+                                          shift_ < 0 ? if_after : if_before) != nullptr;
+  }
+
+  bool row_lacks_face(std::int64_t row) const {
+    if (!tile()) return lacks_face(model().axes.y, row, v_faces_, 0);
+    return !tile()->has_row(shift_ < 0 ? row - 1 : row + 1) &&
+           !is_joined(bw::TileSide::south, bw::TileSide::north);
+  }
+
   float sign_along(const Coordinate& axis) const {
     const bool falls = axis.values.back() < axis.values.front();
     return falls && model().is_along_grid() ? -1 : 1;
@@ -60,7 +80,7 @@ class VelocityReader : public ConvertingReader {
   // A cell is land if one of its faces lies outside the array, though not if the face is merely
   // missing. That affects only the outermost cells, and those in and beside a hole.
   void mark_cells_that_lack_a_face(const Rect& rect, float* cells) const {
-    if (lacks_face(model().axes.y, rect.first_row, v_faces_, 0)) {
+    if (row_lacks_face(rect.first_row)) {
       std::fill_n(cells, rect.columns, undefined);
     }
     for (const std::int64_t column : columns_that_lack_a_face_) {

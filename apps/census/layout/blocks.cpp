@@ -35,13 +35,25 @@ void check_blocks(const bw::Coords& cells, const bw::Coords& blocks) {
   }
 }
 
+// No block lies in two tiles, so each tile is divided as if it were the whole grid.
+bw::Coords shape_of_a_tile(const Axes& axes) {
+  bw::Coords shape = axes.shape();
+  if (axes.tile_map() != nullptr) shape[y_axis] = axes.tile_map()->rows();
+  return shape;
+}
+
+std::int64_t count_tiles(const Axes& axes) {
+  return axes.shape()[y_axis] / shape_of_a_tile(axes)[y_axis];
+}
+
 class BlockChooser {
  public:
   BlockChooser(const Source& source, const bw::Resources& resources, const WindowLimits& window)
       : window_(window),
         machines_(resources.machines),
         workers_(machines_ * resources.workers),
-        cells_(source.axes().shape()),
+        cells_(shape_of_a_tile(source.axes())),
+        tiles_(count_tiles(source.axes())),
         chunk_(source.chunk_shape()),
         chunk_starts_(source.chunk_starts()) {}
 
@@ -72,7 +84,7 @@ class BlockChooser {
     };
     const auto halve_while_few = [&](Axis axis, std::int64_t least, std::int64_t wanted) {
       for (std::int64_t most = shape[axis] / 2; most >= least; most /= 2) {
-        const bool are_few = cells_.product() / shape.product() < wanted;
+        const bool are_few = tiles_ * cells_.product() / shape.product() < wanted;
         if (shape.product() >= 2 * min_block_cells && are_few) limit(axis, most);
       }
     };
@@ -81,7 +93,8 @@ class BlockChooser {
     limit(depth_axis, std::max<std::int64_t>(max_block_cells / shape[y_axis] / shape[x_axis], 1));
     limit(time_axis, std::min(divide_up(min_block_cells, per_snapshot(shape)),
                               window_.given.value_or(INT64_MAX)));
-    const std::int64_t columns = cells_[y_axis] * cells_[x_axis] / shape[y_axis] / shape[x_axis];
+    const std::int64_t columns =
+        tiles_ * cells_[y_axis] * cells_[x_axis] / shape[y_axis] / shape[x_axis];
     halve_while_few(depth_axis, 1, machines_ * std::max<std::int64_t>(columns, 1));
     halve_while_few(y_axis, usual_block_rows / 4, blocks_per_worker * workers_);
     halve_while_few(depth_axis, 1, blocks_per_worker * workers_);
@@ -121,7 +134,8 @@ class BlockChooser {
   WindowLimits window_;
   std::int64_t machines_;
   std::int64_t workers_;
-  bw::Coords cells_;
+  bw::Coords cells_;  // of a tile
+  std::int64_t tiles_;
   bw::Coords chunk_;
   std::vector<std::int64_t> chunk_starts_;
 };
@@ -129,10 +143,12 @@ class BlockChooser {
 }  // namespace
 
 bw::Grid grid_with_blocks(const Source& source, const bw::Coords& blocks) {
-  check_blocks(source.axes().shape(), blocks);
+  check_blocks(shape_of_a_tile(source.axes()), blocks);
   bw::Grid grid{.cells = source.axes().shape(),
                 .blocks = blocks,
-                .periodic = {false, false, false, source.axes().periodic()}};
+                .periodic = {false, false, false, source.axes().periodic()},
+                .tiles = source.axes().tiles()};
+  grid.blocks[y_axis] *= count_tiles(source.axes());
   grid.boundaries.resize(bw::max_axes);
   return grid;
 }
@@ -144,6 +160,12 @@ bw::Grid choose_blocks(const Source& source, const bw::Resources& resources,
   bw::Coords blocks = source.axes().shape();
   for (int axis = 0; axis < bw::max_axes; ++axis) blocks[axis] = std::ssize(boundaries[axis]) + 1;
   bw::Grid grid = grid_with_blocks(source, blocks);
+  const std::int64_t tile_rows = shape_of_a_tile(source.axes())[y_axis];
+  const std::vector<std::int64_t> in_first_tile = boundaries[y_axis];
+  for (std::int64_t first = tile_rows; first < grid.cells[y_axis]; first += tile_rows) {
+    boundaries[y_axis].push_back(first);
+    for (const std::int64_t row : in_first_tile) boundaries[y_axis].push_back(first + row);
+  }
   grid.boundaries = std::move(boundaries);
   return grid;
 }

@@ -38,32 +38,38 @@ struct Background {
     double y;
     double speed;  // undefined on land
   };
-  std::int64_t rows = 0;
-  std::vector<Cell> cells;
+  std::int64_t tiles = 1;
+  std::int64_t rows = 0;  // of all tiles
+  std::vector<Cell> cells{};
 };
 
 Background sample_background(Source& source, bool zero_is_land) {
   const Axes& axes = source.axes();
   const bw::Coords shape = axes.shape();
   const std::int64_t columns = shape[x_axis];
+  const std::int64_t rows = axes.tile_map() != nullptr ? axes.tile_map()->rows() : shape[y_axis];
+  Background background{.tiles = shape[y_axis] / rows};
   std::int64_t step = 1;
-  while (divide_up(shape[y_axis], step) * divide_up(columns, step) > max_cells) ++step;
+  while (background.tiles * divide_up(rows, step) * divide_up(columns, step) > max_cells &&
+         step < std::max(rows, columns))
+    ++step;
 
   const std::int64_t last = axes.snapshots - 1;
-  const bw::Box box{{last, 0, 0, 0}, {last + 1, 1, shape[y_axis], columns}};
-  const std::unique_ptr<Reader> reader = source.open(box, last);
   std::vector<float> u(columns);
   std::vector<float> v(columns);
-  Background background;
-  for (std::int64_t j = 0; j < shape[y_axis]; j += step, ++background.rows) {
-    const Rect row{j, 0, 1, columns};
-    unpack_rect(*reader, 0, row, zero_is_land, {u.data(), v.data()});
-    const auto positions =
-        axes.curvilinear ? axes.curvilinear->positions(row.box()) : bw::Array<bw::Position>();
-    for (std::int64_t i = 0; i < columns; i += step) {
-      const auto [x, y] = axes.curvilinear ? axes.curvilinear->coordinates_of(positions(j, i))
-                                           : std::array{axes.x.values[i], axes.y.values[j]};
-      background.cells.push_back({x, y, std::hypot(u[i], v[i])});
+  for (std::int64_t first = 0; first < shape[y_axis]; first += rows) {
+    const std::unique_ptr<Reader> reader =
+        source.open({{last, 0, first, 0}, {last + 1, 1, first + rows, columns}}, last);
+    for (std::int64_t j = first; j < first + rows; j += step, ++background.rows) {
+      const Rect row{j, 0, 1, columns};
+      unpack_rect(*reader, 0, row, zero_is_land, {u.data(), v.data()});
+      const auto positions =
+          axes.curvilinear ? axes.curvilinear->positions(row.box()) : bw::Array<bw::Position>();
+      for (std::int64_t i = 0; i < columns; i += step) {
+        const auto [x, y] = axes.curvilinear ? axes.curvilinear->coordinates_of(positions(j, i))
+                                             : std::array{axes.x.values[i], axes.y.values[j]};
+        background.cells.push_back({x, y, std::hypot(u[i], v[i])});
+      }
     }
   }
   return background;
@@ -73,7 +79,8 @@ std::string draw_map(const Python& python, std::string_view eddies, Source& sour
                      bool zero_is_land, const std::string& comment) {
   const Axes& axes = source.axes();
   const Background background = sample_background(source, zero_is_land);
-  const nlohmann::json about{{"rows", background.rows},
+  const nlohmann::json about{{"tiles", background.tiles},
+                             {"rows", background.rows},
                              {"columns", std::ssize(background.cells) / background.rows},
                              {"comment", comment},
                              {"spherical", axes.spherical},

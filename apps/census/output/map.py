@@ -116,16 +116,15 @@ def corners_of(x, y, spherical):
     return from_sphere(p) if spherical else p
 
 
-def draw_sea(figure, axes, projection, about, x, y, speed):
+def draw_tile(axes, projection, about, fast, x, y, speed):
+    """Returns its mesh, and the x and y of the corners that are shown."""
     corner_x, corner_y = projection.place(*corners_of(x, y, about["spherical"]))
     around = np.stack([corner_x[1:, 1:], corner_x[1:, :-1], corner_x[:-1, 1:], corner_x[:-1, :-1]])
     shown = np.ptp(around, axis=0) < projection.max_step  # which is false where a corner is missing
     land = np.isnan(speed)
-    fast = np.percentile(speed[~land], 98) if not land.all() else 0
     mesh = axes.pcolormesh(np.nan_to_num(corner_x), np.nan_to_num(corner_y),
                            np.ma.masked_where(~shown, np.where(land, -1, speed)),
                            cmap=SEA, vmin=0, vmax=fast or 1)
-    figure.colorbar(mesh, cax=axes.inset_axes([1.02, 0, 0.02, 1]), label="speed at the first level")
 
     x, y = projection.place(x, y)
     if min(land.shape) > 1 and land[shown].any() and not land[shown].all():
@@ -133,7 +132,16 @@ def draw_sea(figure, axes, projection, about, x, y, speed):
         axes.contour(np.nan_to_num(x), np.nan_to_num(y), np.ma.masked_where(~shown | np.any(crosses, 0), 1.0 * land),
                      [0.5], colors=COAST, linewidths=0.5, corner_mask=False)
     used = np.pad(shown, (0, 1)) | np.pad(shown, (1, 0))
-    for set_limits, values in (axes.set_xlim, corner_x[used]), (axes.set_ylim, corner_y[used]):
+    return mesh, corner_x[used], corner_y[used]
+
+
+def draw_sea(figure, axes, projection, about, x, y, speed):
+    land = np.isnan(speed)
+    fast = np.percentile(speed[~land], 98) if not land.all() else 0
+    tiles = zip(*(np.split(one, about.get("tiles", 1)) for one in (x, y, speed)))
+    meshes, *corners = zip(*(draw_tile(axes, projection, about, fast, *tile) for tile in tiles))
+    figure.colorbar(meshes[0], cax=axes.inset_axes([1.02, 0, 0.02, 1]), label="speed at the first level")
+    for set_limits, values in zip((axes.set_xlim, axes.set_ylim), map(np.concatenate, corners)):
         if values.size and np.ptp(values) > 0:
             set_limits(values.min(), values.max())
 
