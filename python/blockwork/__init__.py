@@ -11,7 +11,7 @@ from ._eddies._tracks import tracks
 from ._reading._datasets import Dataset, Variable, open
 from ._engine import Links
 from ._errors import BadInput, JobFailed
-from ._plans._grid import Grid, Windows
+from ._plans._grid import Grid, Tiles, Windows
 from ._plans._job import Job
 from ._calls._apply import apply
 from ._calls._compute import compute
@@ -30,7 +30,7 @@ from ._calls._statistics import histogram, quantile, reduce, top
 
 __all__ = [
     "Answer", "BadInput", "Block", "Grid", "Job", "JobFailed", "Links", "Merged", "PlanContext", "Outbox",
-    "RoutedOutbox", "Result", "Table", "Windows", "arguments", "census", "open_labels", "tracks",
+    "RoutedOutbox", "Result", "Table", "Tiles", "Windows", "arguments", "census", "open_labels", "tracks",
     "CurvilinearGrid", "ModelGrid", "faces_to_cells",
     "Pool", "connect",
     "Dataset", "Variable", "open",

@@ -1,6 +1,7 @@
 // Grids and links. Block ids are plain numbers in Python, and coordinates are tuples.
 
 #include <nanobind/stl/optional.h>
+#include <nanobind/stl/tuple.h>
 #include <nanobind/stl/vector.h>
 
 #include "engine.hpp"
@@ -32,6 +33,30 @@ bw::Coords checked(const bw::Decomposition& decomposition, const Numbers& coords
   return bw::Coords(coords);
 }
 
+void bind_tiles(nb::module_& module) {
+  using Join = std::tuple<std::int64_t, bw::TileSide, std::int64_t, bw::TileSide, bool>;
+  nb::enum_<bw::TileSide>(module, "TileSide")
+      .value("west", bw::TileSide::west)
+      .value("east", bw::TileSide::east)
+      .value("south", bw::TileSide::south)
+      .value("north", bw::TileSide::north);
+  nb::class_<bw::Tiles>(module, "Tiles")
+      .def("__init__",
+           [](bw::Tiles* self, std::int64_t count, const std::vector<Join>& joins) {
+             new (self) bw::Tiles{count};
+             for (const auto& [tile, side, other, other_side, is_reversed] : joins)
+               self->joins.push_back({tile, side, other, other_side, is_reversed});
+           })
+      .def_ro("count", &bw::Tiles::count)
+      .def("joins", [](const bw::Tiles& self) {
+        std::vector<Join> joins;
+        joins.reserve(self.joins.size());
+        for (const auto& [tile, side, other, other_side, is_reversed] : self.joins)
+          joins.emplace_back(tile, side, other, other_side, is_reversed);
+        return joins;
+      });
+}
+
 void bind_decomposition(nb::module_& module) {
   using namespace nb::literals;
   using Self = bw::Decomposition;
@@ -43,11 +68,11 @@ void bind_decomposition(nb::module_& module) {
           "__init__",
           [](Self* self, const Numbers& cells, const Numbers& blocks, const Numbers& ghost,
              const std::vector<bool>& periodic, const std::vector<Numbers>& boundaries,
-             const std::optional<bw::Windows>& windows) {
+             const std::optional<bw::Windows>& windows, const std::optional<bw::Tiles>& tiles) {
             new (self) Self({bw::Coords(cells), bw::Coords(blocks), bw::Coords(ghost), periodic,
-                             boundaries, windows});
+                             boundaries, windows, tiles});
           },
-          "cells"_a, "blocks"_a, "ghost"_a, "periodic"_a, "boundaries"_a, "windows"_a.none())
+          "cells"_a, "blocks"_a, "ghost"_a, "periodic"_a, "boundaries"_a, "windows"_a.none(), "tiles"_a.none())
       .def("window_count", &Self::window_count)
       .def("in_window", &Self::in_window)
       .def("cells", [](const Self& self) { return tuple_of(self.grid().cells); })
@@ -118,6 +143,7 @@ void bind_links(nb::module_& module) {
 }  // namespace
 
 void bind_grid(nb::module_& module) {
+  bind_tiles(module);
   bind_decomposition(module);
   bind_links(module);
 }

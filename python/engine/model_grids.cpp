@@ -112,6 +112,8 @@ void bind_model(nb::module_& module) {
            })
       .def("coordinate_names", [](const Model& self) { return self.coordinate_names; })
       .def("periodic", [](const Model& self) { return self.axes.periodic(); })
+      .def("tiles", [](const Model& self) { return self.axes.tiles(); })
+      .def("is_healpix", [](const Model& self) { return self.axes.is_healpix; })
       .def("dates", [](const Model& self) { return self.axes.dates; })
       .def("depth", [](const Model& self) { return self.axes.depth.values; })
       .def("y", [](const Model& self) { return self.axes.y.values; })

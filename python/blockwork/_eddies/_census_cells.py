@@ -77,6 +77,8 @@ class Cells:
     def __init__(self, name: str, variable: Any) -> None:
         self.name, self.variable, self.form = name, variable, StoredForm(name, variable, is_changed=False)
         self._surplus_axes: list[int] = header_of(variable, name).surplus_axes([])
+        # The engine reads a field on tiles a plane at a time, and counts its second and third axes as one.
+        self._is_merged = variable.ndim == 5 and not self._surplus_axes
 
     def _use_own_values(self) -> None:
         self.form = StoredForm(self.name, self.variable, is_changed=True)
@@ -127,8 +129,10 @@ class InMemory(Cells):
         return stored
 
     def supplier(self) -> Any:
-        return _engine.Supplier.in_memory(self.source, self._without_surplus(self.source.shape) or [1],
-                                          self.form.dtype.itemsize)
+        shape = self._without_surplus(self.source.shape) or [1]
+        if self._is_merged:
+            shape[1:3] = [shape[1] * shape[2]]
+        return _engine.Supplier.in_memory(self.source, shape, self.form.dtype.itemsize)
 
 
 class Lazy(Cells):
@@ -140,7 +144,7 @@ class Lazy(Cells):
         self.on_read: Callable[[Corner, np.ndarray], None] = lambda lower, values: None
         self._kept: dict[tuple[int, ...], np.ndarray] = {}
         self._kept_bytes = 0
-        self._boundaries = self._without_surplus(self._reader.chunk_boundaries(self.source))
+        self._boundaries = [] if self._is_merged else self._without_surplus(self._reader.chunk_boundaries(self.source))
         view = self._reader._view_of(self.source)
         in_files = self._supplier_from_files(view.view if isinstance(view, Picked) else view)
         self._in_files = in_files if isinstance(view, View) else None
@@ -177,6 +181,10 @@ class Lazy(Cells):
 
     def _own_box(self, lower: Corner, upper: Corner) -> tuple[Corner, Corner]:
         lower, upper = list(lower), list(upper)
+        if self._is_merged:
+            assert upper[1] == lower[1] + 1
+            lower[1:2] = divmod(lower[1], self.variable.shape[2])
+            upper[1:2] = lower[1] + 1, lower[2] + 1
         for axis in self._surplus_axes:
             lower.insert(axis, 0)
             upper.insert(axis, 1)

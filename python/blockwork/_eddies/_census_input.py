@@ -69,10 +69,11 @@ def input_for(dataset: Any, options: dict[str, Any], rereadable: Iterable[Any]) 
     may_share_coordinates = description.are_together(u.name, v.name) or not files_suffice
     if not options.get("stagger") and u.name != v.name and may_share_coordinates:
         _refuse_lost_stagger(dataset, u, v, model)
-    if not options.get("x"):
+    has_chosen_maps = not (options.get("x") or model.is_healpix())
+    if has_chosen_maps:
         _refuse_lost_coordinates(dataset, u, model)
     if paths is None:
-        if not options.get("x"):
+        if has_chosen_maps:
             _refuse_lost_maps(dataset, u, model)
             if model.stagger.name != "none" and model.coordinate_names()[0] not in _KNOWN_LONGITUDES:
                 _refuse_renamed_cells(dataset, model.coordinate_names()[0])
@@ -226,8 +227,8 @@ def _refuse_other_directions(dataset: Any, u: Any, model: Any) -> None:
         x, y = (source.variables[name] for name in names)
         if x.dims[-2:] == cells[::-1] and (source is dataset or is_transposed):
             x, y = (one.transpose(..., *cells) for one in (x, y))
-        first = (0,) * (x.ndim - 2)
-        return repeated(lambda: x[first].values.astype(float) + 1j * y[first].values)
+        first = (0,) * (x.ndim - 2) if source is dataset or not model.tiles() else ...  # ours may be any of the tiles
+        return repeated(lambda: x[first].values.astype(float) + 1j * y[first].values).reshape(-1, x.shape[-1])
 
     names = model.coordinate_names()
     cells = model.dimensions(0)[-2], model.dimensions(1)[-1]

@@ -52,6 +52,9 @@ def open_labels(path: str | os.PathLike, like: "xarray.DataArray | xarray.Datase
     _ahead.refuse([_outputs.absolute(path)])
     file = _read_back.open_dataset(_outputs.absolute(path), mask_and_scale=False, decode_times=False,
                                    decode_timedelta=False)
+    if "eddy" in file and file["eddy"].dims[2:] in (("tile", "j", "i"), ("cell",)):
+        raise BadInput(f"{os.fspath(path)} holds labels on tiles, which `open_labels` cannot line up; they have the "
+                       "input's own order of cells, so open them with xarray and mask_and_scale=False")
     if "eddy" not in file or file["eddy"].dims != tuple(_ROLES):
         raise BadInput(f"{os.fspath(path)} does not hold the labels of a census")
     _as_opened[_outputs.absolute(path)] = file["eddy"].reset_coords(drop=True)

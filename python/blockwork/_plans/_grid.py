@@ -59,6 +59,38 @@ class Windows:
     max_block_cells: int | None = None
 
 
+@dataclasses.dataclass(frozen=True)
+class Tiles:
+    """Divides the last two axes of a grid into tiles of one shape, such as the faces of a cubed sphere.
+
+    Their rows follow one another, so an array `(..., tile, j, i)` is reshaped to `(..., tile * j, i)`. Two tiles touch
+    only where they are joined. `ModelGrid.tiles` has the joins that a model's coordinates show.
+
+    Args:
+        count: how many there are.
+        joins: each once, as `(tile, side, other_tile, other_side, is_reversed)`. The sides "west" and "east" are a
+            tile's first and last column, and "south" and "north" its first and last row. A join is reversed if the
+            first cell of one side faces the last of the other.
+
+    Example:
+        >>> import blockwork as bw
+        >>> two = bw.Tiles(2, [(0, "east", 1, "south", True)])
+        >>> bw.Grid(cells=(20, 10), tiles=two).blocks
+        (2, 1)
+    """
+
+    count: int
+    joins: Sequence[tuple[int, str, int, str, bool]] = ()
+
+    def _for_engine(self) -> Any:
+        sides = _engine.TileSide.__members__
+        if any(len(join) != 5 or not {join[1], join[3]} <= sides.keys() for join in self.joins):
+            raise BadInput(f"a join is (tile, side, other_tile, other_side, is_reversed), with sides of {list(sides)}")
+        return _engine.Tiles(operator.index(self.count), [
+            (operator.index(tile), sides[side], operator.index(other), sides[other_side], bool(is_reversed))
+            for tile, side, other, other_side, is_reversed in self.joins])
+
+
 class Grid:
     """Cells along up to four axes, divided into blocks. Blocks are numbered from 0, in C order.
 
@@ -75,6 +107,8 @@ class Grid:
             that is read.
         windows: to go along one axis in `Windows`; see `Job.each_window`. Then `blocks`, ids and
             positions are those of one window, and `block.grid` has the present window's bounds.
+        tiles: if the last two axes hold several `Tiles`. No block lies in two, so the blocks along the rows are a
+            multiple of their count, and by default that count. Links, ghosts and labels cross the joins.
     """
 
     _recipe: Any
@@ -84,11 +118,11 @@ class Grid:
                  blocks: int | Sequence[int] = (),
                  ghost: int | Sequence[int] = (), periodic: Sequence[bool] | str | Iterable[str] = (),
                  boundaries: Sequence[Sequence[int]] = (), dims: Sequence[Hashable] = (),
-                 windows: Windows | None = None) -> None:
+                 windows: Windows | None = None, tiles: Tiles | None = None) -> None:
         if isinstance(cells, Mapping):
             dims = dims or list(cells)
             cells = [cells[name] for name in dims]
-        self.windows = windows
+        self.windows, self.tiles = windows, tiles
         flags = _periodic_flags(periodic, dims)
         self._periodic_axes = {axis for axis, wraps in enumerate(flags) if wraps}
         self._boundaries = [whole_numbers(along) for along in boundaries]
@@ -97,7 +131,7 @@ class Grid:
             whole_numbers(cells), whole_numbers(blocks), whole_numbers(ghost),
             flags, self._boundaries,
             windows and _engine.Windows(_axis_number(windows.axis, axis_of), windows.blocks,
-                                        windows.max_block_cells))
+                                        windows.max_block_cells), tiles and tiles._for_engine())
         self.window_count: int = self._decomposition.window_count()
         self.cells: tuple[int, ...] = self._decomposition.cells()
         self.blocks: tuple[int, ...] = self._decomposition.blocks()

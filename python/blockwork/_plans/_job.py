@@ -26,7 +26,7 @@ from .._fingerprint._orders import Orders, own_functions
 from .._fingerprint._task_arguments import arguments_in, is_layer
 from .._reading._dimensions import joined_lessons, names_of
 from .._errors import BadInput, warn
-from ._grid import Grid, Neighbors, Windows, neighbors_named
+from ._grid import Grid, Neighbors, Tiles, Windows, neighbors_named
 from .._reading._job_input import JobInput, LastCheck
 from .._reading._north_fold import Words
 from ._output_steps import OutputSteps
@@ -58,8 +58,8 @@ class Job(StatisticsSteps, OutputSteps, AlgorithmSteps, SlidingSteps):
                  blocks: int | Sequence[int] = (),
                  ghost: int | Sequence[int] = (), periodic: Sequence[bool] | str | Iterable[str] = (),
                  boundaries: Sequence[Sequence[int]] = (), dims: Sequence[Hashable] = (),
-                 windows: Windows | None = None) -> None:
-        self.grid = Grid(cells, blocks, ghost, periodic, boundaries, dims, windows)
+                 windows: Windows | None = None, tiles: Tiles | None = None) -> None:
+        self.grid = Grid(cells, blocks, ghost, periodic, boundaries, dims, windows, tiles)
         self._plan = _engine.Job(self.grid._decomposition)
         self._variables = Variables(self.grid)
         self._history = _recipes.History()

@@ -14,6 +14,7 @@ from ._datasets import Dataset, Names, Paths, open_in_engine
 from .._launching._recipes import remade
 from .._errors import BadInput, warn
 from .._fingerprint._identity import checksum
+from .._plans._grid import Tiles
 
 Pair = tuple[NDArray[Any], NDArray[Any]]
 _METRES = {"degrees": None, "m": (1.0, 1.0), "km": (1e3, 1e3)}
@@ -108,7 +109,8 @@ class CurvilinearGrid:
 
     Methods take `lower`, the position of an array's first cell in the grid, of which only the last
     two numbers count. An array may reach outside the grid, as one with ghosts does: columns then
-    wrap if the grid is periodic, and all else outside is NaN.
+    wrap if the grid is periodic, and all else outside is NaN. On the tiles of a `ModelGrid`, an array is
+    several whole tiles, or lies in the plane of the tile that has its middle row.
 
     Args:
         x, y: 2-D longitudes and latitudes, or lengths. NaN marks a missing point.
@@ -190,7 +192,7 @@ class ModelGrid:
     with the file and the remedy, for a grid that it cannot tell.
 
     Args:
-        paths: NetCDF files or Zarr stores in order of time, and any grid file; or a pattern.
+        paths: NetCDF files, Zarr stores or MITgcm's raw files in order of time, and any grid file; or a pattern.
         u, v: the names of the velocities along x and y.
         x, y: the names of the cells' coordinates.
         stagger: "none", "after" or "before", as for `faces_to_cells`.
@@ -210,6 +212,7 @@ class ModelGrid:
         shape: the cells along time, depth, y and x. An axis that the files lack has one.
         stagger, components: as they were given or found.
         periodic: whether the rows close around the globe.
+        tiles: the `Tiles` for a `Job`, or None if there is only one. y then has the rows of all tiles.
         dates: of each snapshot, as in "2019-02-23T00:00:00"; none unless the files have a calendar.
         depth: of each level.
         curvilinear: the `CurvilinearGrid`, or None if the coordinates are 1-D.
@@ -241,6 +244,9 @@ class ModelGrid:
         self.stagger: str = model.stagger.name
         self.components: str = model.components.name.replace("_", "-")
         self.periodic: bool = model.periodic()
+        self.tiles: Tiles | None = (tiles := model.tiles()) and Tiles(tiles.count, tuple(
+            (tile, side.name, other, other_side.name, is_reversed)
+            for tile, side, other, other_side, is_reversed in tiles.joins()))
         self.dates: list[str] = model.dates()
         self.depth: NDArray[np.float64] = np.array(model.depth())
         grid = model.curvilinear()
@@ -266,7 +272,7 @@ class ModelGrid:
         Args:
             bounds: a slice along each of time, depth, y and x, such as `block.bounds`; by default all.
             ghost: how many more rows and columns to give on each side. Columns wrap if the grid is
-                periodic, rows go on across a north fold, and all else outside it is NaN.
+                periodic, rows go on across a north fold, tiles across their joins, and all else outside it is NaN.
 
         Returns:
             Two 4-D arrays of float32, with the bits that the census starts from. Both are NaN on land.
