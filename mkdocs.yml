@@ -79,6 +79,7 @@ nav:
           - docs/merge-trees.md
           - docs/particles.md
           - Find eddies in a model's output: docs/model-grids.md
+          - docs/tiles.md
           - docs/tracks.md
       - Read and write:
           - docs/datasets.md
@@ -116,6 +117,7 @@ nav:
           - docs/spec/fields.md
           - docs/spec/census.md
           - docs/spec/grids.md
+          - docs/spec/tiles.md
           - docs/spec/tracks.md
           - docs/spec/append-note.md
           - docs/spec/command-line.md

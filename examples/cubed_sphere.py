@@ -25,6 +25,7 @@ with job.repeat(100):
     job.each(spread)
 total = job.merge(lambda t, block: t[block.interior].sum(), operator.add)
 warm = job.label(above=1)
+assert warm  # None only if the blocks keep the regions
 result = job.run()
 
 (cells,) = result.get(warm).cells

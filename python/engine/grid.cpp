@@ -72,7 +72,8 @@ void bind_decomposition(nb::module_& module) {
             new (self) Self({bw::Coords(cells), bw::Coords(blocks), bw::Coords(ghost), periodic,
                              boundaries, windows, tiles});
           },
-          "cells"_a, "blocks"_a, "ghost"_a, "periodic"_a, "boundaries"_a, "windows"_a.none(), "tiles"_a.none())
+          "cells"_a, "blocks"_a, "ghost"_a, "periodic"_a, "boundaries"_a, "windows"_a.none(),
+          "tiles"_a.none())
       .def("window_count", &Self::window_count)
       .def("in_window", &Self::in_window)
       .def("cells", [](const Self& self) { return tuple_of(self.grid().cells); })
