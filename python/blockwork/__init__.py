@@ -11,13 +11,14 @@ from ._eddies._tracks import tracks
 from ._reading._datasets import Dataset, Variable, open
 from ._engine import Links
 from ._errors import BadInput, JobFailed
-from ._plans._grid import Grid, Tiles, Windows
+from ._plans._grid import Grid, Windows
 from ._plans._job import Job
 from ._calls._apply import apply
 from ._calls._compute import compute
 from ._calls._label import label
 from ._calls._link import link
 from ._reading._model_grids import CurvilinearGrid, ModelGrid, faces_to_cells
+from ._reading._tiles import Tiles
 from ._launching._options import arguments
 from ._launching._pool import Pool, connect
 from ._writing._outputs import Table

@@ -1,5 +1,6 @@
 """An analyst's own job on a grid of tiles. The reference's joins say which cells are neighbors."""
 
+import contextlib
 import operator
 
 import numpy as np
@@ -50,9 +51,9 @@ def test_links_reach_the_blocks_across_joins(globe):
     model, numbers, beside = globe
     grid = bw.Grid(cells=numbers.shape, blocks=(3 * model.tiles.count, 2), tiles=model.tiles)
     links = grid.adjacent("faces")
-    for block in range(np.prod(grid.blocks)):
+    for block, targets in enumerate(links._targets()):
         cells = {int(cell) for side in beside for cell in side[grid.bounds(block)].flat if cell >= 0}
-        assert set(links.targets(block)) == {grid.owner(divmod(cell, numbers.shape[1])) for cell in cells} - {block}
+        assert set(targets) == {grid.owner(divmod(cell, numbers.shape[1])) for cell in cells} - {block}
 
 
 @pytest.mark.parametrize("blocks", [(1, 1, 1), (3, 2, 3)])
@@ -87,6 +88,18 @@ def test_the_velocities_of_a_model_go_on_across_joins(tmp_path, layout):
         np.testing.assert_array_equal(model.velocities(bounds, ghost=1)[0], swapped)
 
 
+@pytest.mark.parametrize("how", [dict(windows=bw.Windows(0, 2)), {}])
+def test_tracks_cross_joins(how):
+    field = np.zeros((4, 2, 10, 10))
+    field[:2, 0, 0, -1] = field[1:, 1, 0, -1] = 1
+    job = bw.Job(cells=(4, 20, 10), blocks=(4, 4, 2), tiles=TWO, **how)
+    job.load(lambda block: None)
+    with job.each_window() if how else contextlib.nullcontext():
+        regions = job.label(field.reshape(4, 20, 10), above=0.5, track=0)
+    regions = run(job, regions)
+    assert list(regions.cells) == [1, 2, 1, 1] and regions.track.nunique() == 1
+
+
 def loaded(**options):
     job = bw.Job(cells=(20, 10), tiles=TWO, **options)
     job.load(np.zeros((20, 10)))
@@ -95,7 +108,7 @@ def loaded(**options):
 
 @pytest.mark.parametrize("attempt, reason", [
     (lambda: loaded().label(above=0, connectivity=2), "connectivity"),
-    (lambda: loaded().persistence(), "tiles"),
+    (lambda: loaded().persistence(None), "tiles"),
     (lambda: loaded().grid.neighbors(0), "tiles"),
     (lambda: loaded(blocks=(3, 1)), "would lie in two tiles"),
     (lambda: loaded(periodic=(False, True)), "neither be periodic"),

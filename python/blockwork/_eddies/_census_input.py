@@ -66,7 +66,7 @@ def input_for(dataset: Any, options: dict[str, Any], rereadable: Iterable[Any]) 
     elif in_files != model.summary:
         raise BadInput(f"the Dataset reads as {model.summary}. But its files read as {in_files}. "
                        "Pass the paths instead, or say which is meant with stagger=, or with x= and y=")
-    may_share_coordinates = description.are_together(u.name, v.name) or not files_suffice
+    may_share_coordinates = not model.is_healpix() and (description.are_together(u.name, v.name) or not files_suffice)
     if not options.get("stagger") and u.name != v.name and may_share_coordinates:
         _refuse_lost_stagger(dataset, u, v, model)
     has_chosen_maps = not (options.get("x") or model.is_healpix())

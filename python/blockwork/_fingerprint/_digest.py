@@ -694,7 +694,8 @@ class Digest:
         if isinstance(value, _engine.Links):
             return [value._fingerprint()]
         if "blockwork.Grid" in kinds:
-            return [value.cells, value.blocks, value.ghost, value._periodic_axes, value.windows, value._boundaries]
+            return [value.cells, value.blocks, value.ghost, value._periodic_axes, value.windows, value._boundaries,
+                    value.tiles]
         if "blockwork.Merged" in kinds:
             return [value._index]
         if "blockwork.Result" in kinds:

@@ -26,9 +26,10 @@ from .._fingerprint._orders import Orders, own_functions
 from .._fingerprint._task_arguments import arguments_in, is_layer
 from .._reading._dimensions import joined_lessons, names_of
 from .._errors import BadInput, warn
-from ._grid import Grid, Neighbors, Tiles, Windows, neighbors_named
+from ._grid import Grid, Neighbors, Windows, neighbors_named
 from .._reading._job_input import JobInput, LastCheck
 from .._reading._north_fold import Words
+from .._reading._tiles import Tiles
 from ._output_steps import OutputSteps
 from .._workers._random import Generators, may_draw
 from ._result import Result, printable

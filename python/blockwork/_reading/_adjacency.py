@@ -88,7 +88,7 @@ class Adjacency:
                 parts = "tiles" if axis.role == Role.tiles else "separate fields"
                 raise BadInput(f"{dim} counts {parts}, so cells that follow each other along it are no neighbors: "
                                f"select one with .isel({dim}=0), or if they are neighbors, rename the dimension")
-        return (self.holes(dims) + [[]] * 4)[:4]
+        return (self.holes(() if grid.tiles else dims) + [[]] * 4)[:4]  # joins say which cells of tiles are neighbors
 
     def refuse_holes_among_ghosts(self, ghost: Mapping[Hashable, int]) -> None:
         for dim in (dim for dim, width in ghost.items() if width > 0 and dim in self.axes):

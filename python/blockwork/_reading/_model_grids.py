@@ -14,7 +14,7 @@ from ._datasets import Dataset, Names, Paths, open_in_engine
 from .._launching._recipes import remade
 from .._errors import BadInput, warn
 from .._fingerprint._identity import checksum
-from .._plans._grid import Tiles
+from ._tiles import Tiles
 
 Pair = tuple[NDArray[Any], NDArray[Any]]
 _METRES = {"degrees": None, "m": (1.0, 1.0), "km": (1e3, 1e3)}
