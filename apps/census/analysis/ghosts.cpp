@@ -161,13 +161,14 @@ std::vector<std::int64_t> positions_near(const bw::Decomposition& decomposition,
 
 }  // namespace
 
-GhostRoutes::GhostRoutes(const bw::Decomposition& decomposition, const Source& source)
-    : only_seam(source.has_margin()), fold(source.axes().fold()) {
+GhostRoutes GhostRoutes::of(const bw::Decomposition& decomposition, const Source& source) {
+  GhostRoutes routes{source.has_margin(), source.axes().fold()};
   if (const bw::detail::TileMap* map = source.axes().tile_map()) {
-    on_tiles = std::make_shared<bw::detail::TileRoutes>(
-        decomposition,
-        std::bind_front(wanted_on_tiles, *map, decomposition.grid().ghost[x_axis], only_seam));
+    routes.on_tiles = std::make_shared<bw::detail::TileRoutes>(
+        decomposition, std::bind_front(wanted_on_tiles, *map, decomposition.grid().ghost[x_axis],
+                                       routes.only_seam));
   }
+  return routes;
 }
 
 bw::Links ghost_links(const bw::Decomposition& decomposition, const GhostRoutes& routes) {

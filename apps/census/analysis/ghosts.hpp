@@ -28,12 +28,12 @@ struct Patch {
 using GhostMessage = std::span<const std::byte>;
 
 struct GhostRoutes {
-  GhostRoutes(const bw::Decomposition& decomposition, const Source& source);
+  static GhostRoutes of(const bw::Decomposition& decomposition, const Source& source);
 
-  bool only_seam;  // and the fold, for blocks whose readers have a margin
-  std::optional<bw::Fold> fold;
+  bool only_seam = false;  // and the fold, for blocks whose readers have a margin
+  std::optional<bw::Fold> fold{};
   // On a grid of tiles, these are all the routes. Their kinds are those of Patch.
-  std::shared_ptr<const bw::detail::TileRoutes> on_tiles;
+  std::shared_ptr<const bw::detail::TileRoutes> on_tiles{};
 };
 
 // Links each block to those whose ghost layers hold any of its cells.
