@@ -161,8 +161,7 @@ Orientation find_orientation_on_tiles(const Fields& fields, const Coordinates2D&
     if (handedness(tile) >= 0) continue;
     u.refuse(fmt::format(
         "tile {} is mirrored, and nothing says where '{}' and '{}' point; give --components grid "
-        "if "
-        "they point toward rising columns and rows, or east if they are eastward and northward",
+        "if they point toward rising columns and rows, or east if they are eastward and northward",
         first / points.tile_rows, u.name(), fields.vs[0].name()));
   }
   return Orientation::grid;

@@ -37,11 +37,10 @@ io::RawRoles raw_roles(const Dataset& dataset, const ModelOptions& options) {
 void check_shapes(const FileVariable& u, const FileVariable& v) {
   const bool is_crossed = u.dimension(-2) == v.dimension(-1) || u.dimension(-1) == v.dimension(-2);
   if (u.rows() == v.rows() && u.columns() == v.columns() && !is_crossed) return;
-  u.refuse(
-      fmt::format("'{}' and '{}' differ in their tiles, or in the length or the order of their "
-                  "last two axes; on "
-                  "tiles, give both one face for each cell, in the order (tile, j, i)",
-                  u.name(), v.name()));
+  u.refuse(fmt::format(
+      "'{}' and '{}' differ in their tiles, or in the length or the order of their last two axes; "
+      "on tiles, give both one face for each cell, in the order (tile, j, i)",
+      u.name(), v.name()));
 }
 
 Stagger choose_stagger(const TiledInput& input, const FileVariable& u, const FileVariable& v,
@@ -53,8 +52,7 @@ Stagger choose_stagger(const TiledInput& input, const FileVariable& u, const Fil
     return Stagger::before;
   u.refuse(fmt::format(
       "cannot tell where '{}' and '{}' lie on their tiles, since they have the same axes and are "
-      "not "
-      "eastward and northward by their standard names; give --stagger none, before or after",
+      "not eastward and northward by their standard names; give --stagger none, before or after",
       u.name(), v.name()));
 }
 
@@ -100,8 +98,7 @@ void check_faces_are_stored(const FileVariable& u, Stagger stagger, const Tiles&
     }
     u.refuse(
         fmt::format("with --stagger {}, neither tile {} nor tile {} stores the faces between them, "
-                    "as when one of "
-                    "them has been turned; give the tiles as the model wrote them",
+                    "as when one of them has been turned; give the tiles as the model wrote them",
                     name_of(stagger), join.tile, join.other_tile));
   }
 }
@@ -151,12 +148,11 @@ CoordinatePair set_tiled_plane(const TiledInput& input, const Fields& fields,
                                           : find_orientation_on_tiles(fields, points);
   if (model.components != Orientation::grid &&
       (model.components != Orientation::east || model.stagger != Stagger::none)) {
-    u.refuse(fmt::format(
-        "on tiles, velocities cannot have --components {} with --stagger {}; give --components "
-        "grid "
-        "if they point along the tiles' axes, or --stagger none --components east if they are "
-        "eastward and northward at the cells",
-        name_of(model.components), name_of(model.stagger)));
+    u.refuse(
+        fmt::format("on tiles, velocities cannot have --components {} with --stagger {}; give "
+                    "--components grid if they point along the tiles' axes, or --stagger none "
+                    "--components east if they are eastward and northward at the cells",
+                    name_of(model.components), name_of(model.stagger)));
   }
   check_faces_are_stored(u, model.stagger, model.axes.tiles().value());
   return cells;

@@ -79,6 +79,24 @@ def test_five_axes_in_any_order_and_any_chunks(jobs, how):
     assert check(census(jobs, path, NOISE, "--blocks 2,2,2,2"), path, NOISE)
 
 
+@pytest.mark.parametrize("shape", [(1, 1), (3, 1), (1, 3)])
+@pytest.mark.parametrize("order", [("time", "k", "tile"), ("tile", "time", "k")])
+def test_a_single_level_keeps_its_depth(jobs, shape, order):
+    path = Mosaic("cube", 12, shape=shape).write(jobs.folder / "ocean.nc", order=order, zlib=True)
+    assert check(census(jobs, path, NOISE, "--mask wet"), path, NOISE, "--mask wet")[0]["date"].startswith("2001")
+    with xarray.open_dataset(path, chunks={}) as ocean:
+        for given in ocean * 1, ocean.compute():
+            bw.census(given.assign(u=given.u.assign_attrs(ocean.u.attrs), v=given.v.assign_attrs(ocean.v.attrs)),
+                      min_cells=1, output=jobs.folder / "python.csv", processes=1)
+            check(jobs.folder / "python.csv", path, NOISE)
+
+
+@pytest.mark.parametrize("layout", ["netcdf", "zarr", "hourly", "shrunk"])
+def test_one_level_of_the_generator(jobs, layout):
+    files = write(jobs.folder / "case", "llc", 30, layout, levels=1)
+    assert check(census(jobs, *files), *files)
+
+
 @pytest.mark.filterwarnings("ignore:Consolidated metadata")
 @pytest.mark.parametrize("how", ["zarr 2", "zarr 3", "shards", "newest HDF5"])
 def test_five_axes_in_other_stores(jobs, how):
@@ -204,6 +222,18 @@ def test_from_python(jobs, grid, layout, given):
     bw.census(files if given == "paths" else ocean.load() if given == "loaded" else ocean,
               output=jobs.folder / "catalog.csv", processes=2, dir=jobs.folder / "job")
     assert check(jobs.folder / "catalog.csv", *files)
+
+
+@pytest.mark.parametrize("loads", [False, True])
+@pytest.mark.parametrize("picks", [
+    dict(time=1, k=0), dict(time=1), dict(k=1), dict(time=slice(1, 3), k=[2]), dict(face=[10, 2, 6, 5]),
+    dict(face=slice(None, None, -1))], ids=str)
+def test_a_part_of_a_dataset_has_the_catalog_of_its_file(jobs, picks, loads):
+    stores = [bw.open_dataset(path, chunks={}) for path in write(jobs.folder / "case", "llc", 30, "zarr")]
+    part = xarray.merge(stores, compat="no_conflicts").isel(picks)
+    part.to_netcdf(path := jobs.folder / "part.nc")
+    bw.census(part.load() if loads else part, sigma=0.02, output=jobs.folder / "catalog.csv", processes=2)
+    assert check(jobs.folder / "catalog.csv", path, "--sigma 0.02")
 
 
 def refusal(jobs, *arguments):

@@ -26,14 +26,35 @@ Variable open_stored(const DataFile& file, std::size_t variable) {
       .variable(index.variables[variable].name);
 }
 
+// A variable of five axes has lost a single level as surplus, and then names that axis last among
+// its coordinates. Once its tiles are stacked, there is room for it again.
+bool restore_level(VariableInfo& stacked, std::span<const VariableInfo> others) {
+  if (stacked.shape.size() != max_axes - 1 || describe(stacked, others).find(AxisRole::vertical))
+    return false;
+  const std::string named = stacked.text("coordinates");
+  const std::string name = named.substr(named.rfind(' ') + 1);
+  const auto coordinate = std::ranges::find(others, name, &VariableInfo::name);
+  if (coordinate != others.end() &&
+      (coordinate->dimensions != std::vector{name} || coordinate->shape[0] != 1)) {
+    return false;
+  }
+  VariableInfo restored = stacked;
+  restored.dimensions.insert(restored.dimensions.begin() + 1, name);
+  restored.shape.insert(restored.shape.begin() + 1, 1);
+  if (describe(restored, others).axes[1].role != AxisRole::vertical) return false;
+  stacked = std::move(restored);
+  return true;
+}
+
 // One variable's tiles, one after another along its rows. It reads a plane at a time.
 class Stack {
  public:
-  Stack(const DataFile& file, const VariableInfo& info, int tile_axis)
+  Stack(const DataFile& file, const VariableInfo& info, int tile_axis, bool adds_level)
       : stored_(open_stored(file, &info - file.variables().data())),
         merged_(file.index().storage[&info - file.variables().data()].merged),
         lengths_(info.shape),
-        tile_axis_(tile_axis) {}
+        tile_axis_(tile_axis),
+        adds_level_(adds_level) {}
 
   const Variable& stored() const { return stored_; }
 
@@ -80,7 +101,9 @@ class Stack {
     std::vector<std::int64_t> chunk(own.begin(), own.end());
     if (merged_) chunk = {own[0], merged_->chunk[0], merged_->chunk[1], own[2], own[3]};
     chunk.end()[-2] *= chunk[tile_axis_];
-    return Coords(without(chunk, tile_axis_));
+    chunk = without(chunk, tile_axis_);
+    if (adds_level_) chunk.insert(chunk.begin() + 1, 1);
+    return Coords(chunk);
   }
 
  private:
@@ -96,7 +119,7 @@ class Stack {
       for_each_row(first_rows, [&](const Coords& first) {
         Box part{first, in_tile.upper};
         for (int axis = 0; axis < y; ++axis) part.upper[axis] = first[axis] + 1;
-        std::vector<std::int64_t> at(first.begin(), first.begin() + y);
+        std::vector<std::int64_t> at(first.begin(), first.begin() + y - (adds_level_ ? 1 : 0));
         at.insert(at.begin() + tile_axis_, tile);
         visit(at, part);
       });
@@ -117,6 +140,7 @@ class Stack {
   std::optional<MergedAxes> merged_;
   std::vector<std::int64_t> lengths_;
   int tile_axis_;
+  bool adds_level_;
 };
 
 void add_stacked(const DataFile& file, const VariableInfo& info, int axis, RestatedFile& restated) {
@@ -124,9 +148,10 @@ void add_stacked(const DataFile& file, const VariableInfo& info, int axis, Resta
   stacked.shape.end()[-2] *= info.shape[axis];
   stacked.shape = without(stacked.shape, axis);
   stacked.dimensions = without(stacked.dimensions, axis);
+  const bool adds_level = restore_level(stacked, file.variables());
   const Storage& storage = file.index().storage[&info - file.variables().data()];
   if (!storage.merged && !storage.unreadable.empty()) return restated.restate(info, stacked, {});
-  const auto stack = std::make_shared<const Stack>(file, info, axis);
+  const auto stack = std::make_shared<const Stack>(file, info, axis, adds_level);
   Supplier supplier = supplier_from(stack->stored(), std::bind_front(&Stack::boxes_of, stack));
   supplier.view = std::bind_front(&Stack::view, stack);
   restated.restate(info, std::move(stacked), std::move(supplier), stack->chunk_shape());

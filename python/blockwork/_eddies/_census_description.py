@@ -142,7 +142,8 @@ class Description:
 
     def _without_repeats(self, name: str, variable: Any) -> Any:
         """`open_mfdataset` repeats coordinates and masks along time. The census would take the first file's."""
-        leading = {self._dataset.variables[field].dims[:1] for field in self._fields}
+        leading = {self._dataset.variables[field].dims[:1] for field in self._fields
+                   if not any(axis.role == Role.tiles for axis, _ in axes_of(self._dataset, [field])[:1])}
         is_repeated = variable.ndim > 2 and variable.shape[0] > 1 and variable.dims[:1] in leading and (
             _is_coordinate(name, variable) or all(variable[0].equals(variable[i]) for i in range(1, len(variable))))
         return variable[0] if is_repeated else variable
