@@ -286,10 +286,10 @@ def _unmasked_land(dataset: Any, field: Any) -> Iterator[tuple[str, Any, float]]
             name for name in file.data_vars if _census_description.VELOCITIES.fullmatch(str(name))
             and str(name)[0].lower() == str(field.name)[0].lower()]
         for name in (name for name in names if file.variables[name].ndim >= 2):
-            plane = file[name][first := (0,) * (file[name].ndim - 2)]
+            plane = file[name][(0,) * (file[name].ndim - 2)]
             with contextlib.suppress(BadInput):  # the engine cannot read it
                 stored = _datasets.open(_datasets.Names([path]), name, apply_valid_range=True)
-                is_land = np.isnan(stored[first].values) & np.isfinite(plane.values)
+                is_land = np.isnan(stored[(0,) * (len(stored.shape) - 2)].values) & np.isfinite(plane.values)
                 if is_land.any():
                     yield path, plane.copy(data=is_land), plane.values[is_land][0]
 
