@@ -207,8 +207,16 @@ This page says what has become of each. Where it says that no fix is possible, t
 | `Forked::end` (40fc49b6), and a second outcome beside the last words (5f2e2d4a) | Each has a unit test now, which failed 3 times of 3 without its fix: `Forked.AReaderThatLacksACoreToDieOnIsNotLeftBehind` and `LastWords.NoThreadGoesOnFromItsLaunchWhileAnotherSaysThem`. |
 | `tests/cluster` on a busy host | No failure in 1,038 tests, which are half of it, nor in the 64 of `test_partitions.py`. The rest was not run that way. |
 | E19 | Open, with its test, which has a second case now. No fix was built. Its page has what each `--commit` saves, and what a copy before each callback would cost. |
+| **Pools and the library, at 05d6177e** | |
+| A pool missed `del module.X`, and that an array in a module's dict was a view of another | Both reproduced, and fixed by [comparing all variables](module-state.md#comparing-all-and-sending-nothing). They are rows of `test_modules_on_a_pool.py` |
+| A count by two groupers differed from xarray with flox | Reproduced, and no bug. A group whose cells are all NaN counts 0, as in xarray without flox, and flox gives NaN. No other of 18 counts differed. `test_reduce_by.py` has it |
+| `by="time.month"` on 2-D times named its dimension `time.month` | Reproduced with a grouper that has labels, on a lazy or large field, and [fixed](bugs/reduce-names-its-groups-time-month.md) |
 | **At 414b292c** | |
 | resuming: two nodes are killed in a loop of `compute(append_dim=)` | `blockwork resume` went on in 48 of 48 trials. The same `blockwork node` command was refused in 3 of 18, and that is fixed: `the-same-command-is-refused-just-after-an-append.md` |
+| **Suspected losses, at 05d6177e** | |
+| A third `restart` deletes a copy that waits for room | Reproduced on two machines with full disks, and [fixed](bugs/a-third-restart-deletes-a-copy-that-waits-for-room.md) |
+| `committed_round` fell from 60 to 30, once, in seed 221990892 of the audit of c3405da | Not reproduced in three runs, and its record is gone. By reading, no loss. That job commits every 30 rounds, may read its input again, and has a lasting copy that is often one commit behind. If both holders of a shard are lost, it goes back to that copy in a new lineage, which that checker knows nothing of. Within a lineage each proposal of a coordinator is asserted not to lower the round, and no launcher puts an earlier commit in the record |
+| A store's `job.json` was called damaged, once, in seed 221990883 | Not reproduced in three runs, and its record is gone. No loss: the file is replaced by a synced rename, and that audit's `corrupt_disk` itself overwrites bytes in each file of over 1,008 bytes, which `job.json` is. Damaged by hand, it makes `resume` exit with 2, and the machine's `blockwork node` command goes on from the commit. The message lacked that remedy, and now names it. Two of those runs reported promise 70, for a machine that had left on its notice with status 0, as it may today |
 
 ## Not tried yet
 
@@ -217,9 +225,8 @@ These were seen once, or follow from the code, but no test reproduces them relia
 | where | what you would see |
 | --- | --- |
 | losses | One trial on 44 machines, on a badly overloaded host, stayed paused. The same seed had passed before. |
-| pools | Each seen once: a set inside `toolz.curry` had another order on a pool; and a pool missed `del module.X`, and that an array in a module's dict was a view of another. |
+| pools | A set inside `toolz.curry` had another order on a pool, which is [fixed](orders-of-sets.md#the-rule-that-replaced-the-analysis). |
 | reading | By the code, `rereadable=model.paths` takes a bucket's key with brackets for a pattern again. |
-| the library | A count by two groupers differed from xarray with flox, apparently only in empty groups. `by="time.month"` on 2-D times named its dimension `time.month`. |
 | the census | A sliced Dataset that mixes two scalar depths was accepted, although its paths are refused. Analytic flows with `u` and `v` in separate files were refused as a merged C-grid in 5 of 265 records. |
 | resuming | On a machine that joined in a script's second job, `resume STORE` once said that it holds no job. By the code, a paused job that gets notice does not wait for its lasting copy. |
 | buckets | `test_valid_keys_outlast_a_failed_renewal` failed once at a load of 130, and then passed 36 times. Its keys last 8 s, and had probably expired when their renewal failed. |

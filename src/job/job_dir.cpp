@@ -40,21 +40,21 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NodeOptions, name, dir, secret, network, ledg
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Resources, machines, workers, memory_bytes, over_network,
                                    workers_per_core)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Program, executable, command, cwd, hash_seed)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(JobPosition, ordinal, serial, identity, call_site, named_dir,
-                                   program_dir)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(JobPosition, ordinal, serial, identity, name, named_dir,
+                                   is_named_by_dir, program_dir)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(JobFile, executable, command, cwd, hash_seed, host, position,
                                    fingerprint, machines, processes, ledger, own_etcd, node,
                                    first_node, start, resources_by_request, node_instances)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PoolPlace, dir, job, machines_on_host)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Handover, resumed, from_start, resume_dir, process, node,
-                                   takes_turns, pool, first_node, start, ticket, finished_jobs,
-                                   serial)
+                                   takes_turns, pool, first_node, start, ticket, ticket_on_word,
+                                   finished_jobs, serial)
 
 namespace {
 
 using Json = nlohmann::json;
 
-constexpr int job_layout = 2;  // Each release raises it. Until 0.1.0, job.json had none.
+constexpr int job_layout = 3;  // Each release raises it. Until 0.1.0, job.json had none.
 constexpr const char* from_start_mark = "from-start";
 constexpr std::string_view named_job_prefix = "named-job-";
 
@@ -331,7 +331,16 @@ JobFile JobDir::job_from(const std::optional<std::string>& text) const {
                                path_.string()));
   }
   if (!text) throw BadInput(fmt::format("{} holds no job: it has no job.json", path_.string()));
-  auto job = parse<JobFile>(*text, file);
+  JobFile job;
+  try {
+    job = parse<JobFile>(*text, file);
+  } catch (const BadInput& error) {
+    // A node's command has all that the file had, and its replicas are kept.
+    throw BadInput(fmt::format(
+        "{}. If this is a --store, give that machine's `blockwork node` command again, which "
+        "writes the file anew",
+        error.what()));
+  }
   const bool is_a_store = job.node && !job.node->name.empty();  // not `blockwork slurm`'s
   // A version that lists no launches takes our job.json for damaged, and replaces it.
   if (is_a_store && job.is_of_earlier_version && job.node_instances.empty() &&

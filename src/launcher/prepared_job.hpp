@@ -26,7 +26,6 @@ struct PreparedJob {
   bool from_start = false;
   bool was_here_before = false;  // the directory already held the job
   bool runs_again = false;       // in this launcher, since its last result was void
-  std::string heeded_warning{};  // see protocol/publishing/finish_log.hpp
   // For a resume (see first_findings.hpp): their ids, and the last record that was seen here.
   std::optional<std::pair<std::map<std::string, std::string>, std::optional<Record>>>
       first_findings{};
@@ -42,8 +41,9 @@ struct PreparedJob {
   bool may_work_on(const Record& record) const {
     return may_work_for(record.launch, setup.settings.ticket);
   }
-  [[noreturn]] void refuse_saved_work() const {
-    bw::refuse_saved_work(resume_command(), resume_command(/*drops_commit=*/true));
+  Doubts doubts() const { return Doubts::about(setup.plan, file.position.is_named_by_dir); }
+  [[noreturn]] void refuse_saved_work(const Doubts& doubts) const {
+    bw::refuse_saved_work(doubts, resume_command(), resume_command(/*drops_commit=*/true));
   }
 };
 

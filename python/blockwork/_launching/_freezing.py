@@ -16,22 +16,23 @@ import numpy as np
 
 from .. import _engine
 from .._errors import BadInput
+from .._fingerprint import _orders
 from .._fingerprint._code import imports_of, is_analysts, is_analysts_code, names_in_code
-from .._fingerprint._digest import Digest, _kinds
-from .._fingerprint._orders import InOrder, Orders, in_order
-from .._fingerprint._task_arguments import is_layer
+from .._fingerprint._digest import _kinds
 from .._plans._block import Answer, Merged
 from .._plans._grid import Grid
 from .._reading._datasets import Dataset, Variable
 from .._reading._xarray import _NETCDF
 from .._workers._layouts import array_from, cells_in, layout_of
+from . import _may_differ
 from ._compiled import InheritedOptions, refuse_stale_functions
 from ._held_files import HeldByXarray, recipe_of_map
 from ._imported_values import ReceivedValues, SentValues
 from ._loaded_code import LoadedCode
-from ._module_settings import ModuleSettings
+from ._module_state import ModuleStates, PartialDigest, refuse_cached_results
 from ._settings import Settings
 from ._shared_objects import Place, SharedObjects
+from ._value_parts import dispatches, is_cache
 
 # The analyst's classes that a client has sent, by their ids there. An answer names them by those, since cloudpickle
 # would replace the methods of the client's class by copies, which have their own copy of the script's variables.
@@ -69,11 +70,6 @@ def _cached(function: Any, parameters: dict[str, Any]) -> Any:
     return functools.lru_cache(**parameters)(function)
 
 
-def _dispatches(value: Any) -> bool:
-    """Whether `functools.singledispatch` has made it."""
-    return inspect.isfunction(value) and value.__code__.co_qualname == "singledispatch.<locals>.wrapper"
-
-
 def _register(function: Any, registry: dict[type, Any]) -> None:
     for kind, one in registry.items():
         function.register(kind, one)
@@ -105,10 +101,10 @@ class Freezer(cloudpickle.Pickler):
         self._job = job
         self.code: list[Any] = []  # the analyst's functions, classes and modules that it has met
         self.libraries: set[str] = set()  # the modules of the other functions
+        self.caches: list[Any] = []  # the script's cached functions, which are sent without their results
         self.opened: list[Any] = []  # what the machines will open again
         self.in_netcdf: list[Any] = []  # xarray's arrays
         self.labelled: list[Any] = []  # its DataArrays and Datasets
-        self.layers: list[Any] = []  # of Dask's graphs
         self.shared = shared
 
     def reducer_override(self, value: Any) -> Any:
@@ -156,8 +152,6 @@ class Freezer(cloudpickle.Pickler):
             self.in_netcdf.append(value)
         if "xarray.DataArray" in kinds or "xarray.Dataset" in kinds:
             self.labelled.append(value)
-        if is_layer(value):
-            self.layers.append(value)
         is_ours = any(str(kind.__module__).partition(".")[0] == "blockwork" for kind in type(value).__mro__)
         if is_ours and (recipe := getattr(value, "__dict__", {}).get("_recipe")):
             is_extended = is_analysts(type(value).__module__) or value is self._job
@@ -168,9 +162,12 @@ class Freezer(cloudpickle.Pickler):
     def _recipe_from_functools(self, value: Any) -> Any:
         if type(value) is functools.cached_property:  # It has a lock.
             return functools.cached_property, (value.func,), {"attrname": value.attrname}
-        if _dispatches(value) and value.__module__ == "__main__":
+        if dispatches(value) and value.__module__ == "__main__":
             return functools.singledispatch, (value.__wrapped__,), dict(value.registry), None, None, _register
-        if type(value).__name__ == "_lru_cache_wrapper" and value.__module__ == "__main__":
+        if is_cache(value) and value.__module__ != "__main__" and is_analysts_code(inspect.unwrap(value)):
+            self.code.append(inspect.unwrap(value))  # It goes by its name, so pickle does not show that function.
+        if is_cache(value) and value.__module__ == "__main__":
+            self.caches.append(value)
             return _cached, (value.__wrapped__, value.cache_parameters())
         return None
 
@@ -178,13 +175,17 @@ class Freezer(cloudpickle.Pickler):
 class FreezerOfCalls(Freezer):
     """The client's. Pickle asks no reducer about a set, a number or a text, and this way costs a call for each."""
 
-    def __init__(self, job: Any, orders: Orders) -> None:
-        self._sets = {id(one): (number, *orders.recipe(one)) for number, (_, one) in enumerate(orders.sets)}
+    def __init__(self, job: Any) -> None:
+        self.sets = _orders.SentSets()
         self._values = SentValues()
         super().__init__(job, SharedObjects())
 
+    def reducer_override(self, value: Any) -> Any:
+        self.sets.pass_over_those_of(value)
+        return super().reducer_override(value)
+
     def persistent_id(self, value: Any) -> Any:
-        return self._values.persistent_id(value) if id(value) not in self._sets else self._sets[id(value)]
+        return self.sets.recipe(value) if _orders.is_set(value) else self._values.persistent_id(value)
 
     def for_thawer(self, imports: list[str]) -> tuple[list[str], list[list[Place]]]:
         """Call it after the last `dump`. `imports` are the modules that the job needs, besides those that it names."""
@@ -203,7 +204,7 @@ class Thawer(pickle.Unpickler):
             return self._values.persistent_load(sent)
         number, *recipe = sent
         if number not in self._sets:
-            self._sets[number] = in_order(*recipe)
+            self._sets[number] = _orders.filled(*recipe)
         return self._sets[number]
 
 
@@ -212,13 +213,10 @@ def frozen(value: Any) -> bytes:
     return freezer.file.getvalue()
 
 
-class _DigestOfThawed(Digest):
-    def _parts(self, value: Any) -> Iterable[Any]:
-        return super()._parts(set(value) if issubclass(type(value), InOrder) else value)
-
+class _DigestOfThawed(PartialDigest):
     def _parts_of_code(self, value: Any) -> Iterable[Any]:
         """Cloudpickle keeps the attributes of a class, but not their order, its slots or a metaclass's own."""
-        if _dispatches(value):
+        if dispatches(value):
             return [value.registry]
         if not (isinstance(value, type) and is_analysts(value.__module__)):
             return super()._parts_of_code(value)
@@ -228,17 +226,25 @@ class _DigestOfThawed(Digest):
         return [bases, sorted(kept, key=lambda one: one.name)]
 
 
-def _digest_of_thawed(value: Any) -> str:
-    return _DigestOfThawed().of(value)
+def _orders_in(values: list[Any]) -> dict[str, str]:
+    """These include the sets of the analyst's modules, which each machine makes afresh."""
+    sets = _orders.sets_among(values)
+    return _orders.digests(sets, lambda one: _DigestOfThawed().of(one)) | {"`hash` of a string": _orders.seed()}
+
+
+def refuse_other_orders(orders: Iterable[str]) -> None:
+    if orders := list(orders):
+        raise BadInput(f"the job can see {' and '.join(orders[:3])}, which is another on the pool's machines. Make it "
+                       "a sorted list, or run this job here, with pool=False. Or, if no such order can change the "
+                       "answer, say so with bw.connect(..., any_order=True)")
 
 
 class Fingerprint:
     """Of what may change on the way: each machine imports the analyst's modules, and opens the files, afresh."""
 
-    def __init__(self, freezer: Freezer, left_out: Collection[str], steps: Any, roots: list[Any],
-                 orders: Orders) -> None:
+    def __init__(self, freezer: Freezer, left_out: Collection[str], steps: Any, compares_orders: bool) -> None:
         self._parts, self._left_out = [*freezer.code, *freezer.opened], {*left_out, "open"}
-        self._hash = (digest := _DigestOfThawed(self._left_out)).of(self._parts, steps)
+        (digest := _DigestOfThawed(self._left_out)).of(self._parts, steps)
         self.imports = sorted({name for code in digest.code if inspect.isfunction(code) and is_analysts_code(code)
                                for name in imports_of(code) if name in sys.modules and is_analysts(name)})
         self.imports += sorted(freezer.libraries)  # or a closure of theirs would pass for the analyst's
@@ -250,50 +256,51 @@ class Fingerprint:
         self.generators = freezer.shared.generators()
         self.generators.add_hidden(digest.values_met())
         self._settings, self._code = Settings(), LoadedCode()
-        self._of_modules = ModuleSettings() if freezer.code else None
+        self._may_differ, self._of_modules = set(_may_differ.named), ModuleStates() if freezer.code else None
+        self._hash = self._hash_beside_modules(steps)
+        refuse_cached_results(freezer.caches)
         self._in_queries = _named_in_queries(freezer.code, digest.words())
         refuse_stale_functions(met := digest.values_met() if "numba" in sys.modules else [])
+        met += self._compiled_in_modules()
         self._inherited = InheritedOptions(met)
-        self._orders = orders.digests(_digest_of_thawed)
-        self._roots = roots if self._orders else []
-        walked = {id(one) for _, one in orders.sets}
-        self._sets_of_modules = [
-            (module, name, one) for module in (list(sys.modules) if walked else ()) if is_analysts(module)
-            for name, one in getattr(sys.modules[module], "__dict__", {}).items() if id(one) in walked]
+        self._orders = _orders_in(digest.values_met()) if compares_orders else {}
         self._files = HeldByXarray(freezer.in_netcdf, freezer.labelled)
+
+    def _hash_beside_modules(self, steps: Any) -> str:
+        """Their variables are compared more exactly, and with a better message, by `ModuleStates`."""
+        covers = self._of_modules.covers if self._of_modules else _may_differ.is_named
+        return _DigestOfThawed(self._left_out, covers).of(self._parts, steps)
+
+    def _compiled_in_modules(self) -> list[Any]:
+        return self._of_modules.survey.compiled if self._of_modules else []
 
     def _values_met(self, steps: Any) -> list[Any]:
         (digest := _DigestOfThawed(self._left_out)).of(self._parts, steps)
         return digest.values_met()
 
     def check(self, steps: Any) -> None:
-        """On a machine, which it first gives the imports, names, orders and settings that the client had."""
+        """On a machine, which it first gives the imports, names and settings that the client had."""
         for name in self.imports:
             importlib.import_module(name)
         vars(sys.modules["__main__"]).update(self._names)  # Workers pickle the class of a state by its name.
-        for module, name, one in self._sets_of_modules:
-            if type(fresh := getattr(sys.modules.get(module), name, None)) in (set, frozenset) and fresh == one:
-                setattr(sys.modules[module], name, one)
         _sent_classes.update(self._classes)
         self.generators.take_over()
         self._settings.apply()
+        _may_differ.named.update(self._may_differ)
         self._code.check()
         self._files.hold()
         self.generators.take_over_hidden(lambda: self._values_met(steps))
-        if _DigestOfThawed(self._left_out).of(self._parts, steps) != self._hash:
+        if self._of_modules:
+            self._of_modules.check(after_import=lambda: self._inherited.compile(self._compiled_in_modules))
+        if self._hash_beside_modules(steps) != self._hash:
             raise BadInput("the job is another one on the pool's machines, which import your modules and open your "
                            "files afresh. If you have edited one of those, reload it or open it again. If you have "
-                           "set a variable inside a module, pass its value to your function instead. If you have "
                            "changed an array since you gave it to a step, give the step a copy")
-        if self._of_modules:
-            self._of_modules.apply()
-        self._inherited.compile(lambda: self._values_met(steps))
+        self._inherited.compile(lambda: self._values_met(steps) + self._compiled_in_modules())
         for function, variables in self._in_queries:
             function.__globals__.update(variables)
-        here = Orders(self._roots, self._left_out).digests(_digest_of_thawed) if self._orders else {}
-        if others := [words for words, digest in self._orders.items() if here.get(words) != digest]:
-            raise BadInput(f"the job can see {' and '.join(others)}, which is another on the pool's machines. Use "
-                           "sorted() and zlib.crc32(), or run this job here, with pool=False")
+        here = _orders_in(self._values_met(steps)) if self._orders else {}
+        refuse_other_orders(words for words, order in self._orders.items() if here.get(words) != order)
 
 
 def thaw(unpickler: pickle.Unpickler) -> Any:
