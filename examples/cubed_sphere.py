@@ -19,6 +19,7 @@ def spread(t: np.ndarray) -> None:
 
 
 job = bw.Job(cells=(6 * N, N), blocks=(6 * 2, 2), ghost=1, tiles=cube)
+job.name("cubed sphere")
 job.load(heat.reshape(6 * N, N))
 with job.repeat(100):
     job.swap_ghosts()

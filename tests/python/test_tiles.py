@@ -5,10 +5,13 @@ import operator
 
 import numpy as np
 import pytest
+from pools import start_pool
 from scipy import sparse
 from tile_oceans import Mosaic, census_tiles, reference_ocean, write
 
 import blockwork as bw
+
+bw.may_differ(__name__, "harness", "pools", "tile_oceans")  # pytest has rewritten their assertions.
 
 MOSAICS = [("cube", 9, (1, 1), 0), ("healpix", 32, (4, 4), 0.15), ("llc", 24, (2, 3), 0.1)]
 TWO = bw.Tiles(2, [(0, "east", 1, "south", True)])
@@ -98,6 +101,23 @@ def test_tracks_cross_joins(how):
         regions = job.label(field.reshape(4, 20, 10), above=0.5, track=0)
     regions = run(job, regions)
     assert list(regions.cells) == [1, 2, 1, 1] and regions.track.nunique() == 1
+
+
+def test_on_a_pool(jobs, monkeypatch):
+    monkeypatch.chdir(jobs.folder)
+
+    def jets(**options):
+        model = bw.ModelGrid(files)
+        job = bw.Job(cells=model.shape, ghost=(0, 0, 1, 1), tiles=model.tiles)
+        job.self_contained()
+        job.load(lambda block: np.hypot(*model.velocities(block.bounds, ghost=1)), rereadable=model.paths)
+        regions = job.label(above=0.1)
+        return job.run(**options).get(regions)
+
+    files = write(jobs.folder / "case", "llc", 30, "shrunk")
+    expected = jets(processes=1), bw.census(files, processes=1)
+    with bw.connect(start_pool(jobs, 2).dir):
+        assert len(expected[0]) and jets().equals(expected[0]) and bw.census(files).equals(expected[1])
 
 
 def loaded(**options):
