@@ -19,6 +19,7 @@ from ._calls._compute import compute
 from ._calls._label import label
 from ._calls._link import link
 from ._reading._model_grids import CurvilinearGrid, ModelGrid, faces_to_cells
+from ._reading._tiles import Tiles
 from ._launching._may_differ import may_differ
 from ._launching._options import arguments
 from ._launching._pool import Pool, connect
@@ -33,7 +34,7 @@ from ._calls._statistics import histogram, quantile, reduce, top
 
 __all__ = [
     "Answer", "BadInput", "Block", "Grid", "Job", "JobFailed", "Links", "Merged", "PlanContext", "Outbox",
-    "RoutedOutbox", "Result", "Table", "Windows", "arguments", "census", "open_labels", "tracks",
+    "RoutedOutbox", "Result", "Table", "Tiles", "Windows", "arguments", "census", "open_labels", "tracks",
     "CurvilinearGrid", "ModelGrid", "faces_to_cells",
     "Pool", "connect", "write_by_rename",
     "Dataset", "Variable", "open", "open_dataset",

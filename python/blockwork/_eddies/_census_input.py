@@ -70,13 +70,14 @@ def input_for(dataset: Any, options: dict[str, Any], rereadable: Iterable[Any],
     elif in_files != model.summary:
         raise BadInput(f"the Dataset reads as {model.summary}. But its files read as {in_files}. "
                        "Pass the paths instead, or say which is meant with stagger=, or with x= and y=")
-    may_share_coordinates = description.are_together(u.name, v.name) or not files_suffice
+    may_share_coordinates = not model.is_healpix() and (description.are_together(u.name, v.name) or not files_suffice)
     if not options.get("stagger") and u.name != v.name and may_share_coordinates:
         _refuse_lost_stagger(dataset, u, v, model)
-    if not options.get("x"):
+    has_chosen_maps = not (options.get("x") or model.is_healpix())
+    if has_chosen_maps:
         _refuse_lost_coordinates(dataset, u, model)
     if paths is None:
-        if not options.get("x"):
+        if has_chosen_maps:
             _refuse_lost_maps(dataset, u, model)
             if model.stagger.name != "none" and model.coordinate_names()[0] not in _KNOWN_LONGITUDES:
                 _refuse_renamed_cells(dataset, model.coordinate_names()[0])
@@ -230,8 +231,8 @@ def _refuse_other_directions(dataset: Any, u: Any, model: Any) -> None:
         x, y = (source.variables[name] for name in names)
         if x.dims[-2:] == cells[::-1] and (source is dataset or is_transposed):
             x, y = (one.transpose(..., *cells) for one in (x, y))
-        first = (0,) * (x.ndim - 2)
-        return repeated(lambda: x[first].values.astype(float) + 1j * y[first].values)
+        first = (0,) * (x.ndim - 2) if source is dataset or not model.tiles() else ...  # ours may be any of the tiles
+        return repeated(lambda: x[first].values.astype(float) + 1j * y[first].values).reshape(-1, x.shape[-1])
 
     names = model.coordinate_names()
     cells = model.dimensions(0)[-2], model.dimensions(1)[-1]
@@ -257,10 +258,10 @@ def _unmasked_land(dataset: Any, field: Any) -> Iterator[tuple[str, Any, float]]
             name for name in file.data_vars if _census_description.VELOCITIES.fullmatch(str(name))
             and str(name)[0].lower() == str(field.name)[0].lower()]
         for name in (name for name in names if file.variables[name].ndim >= 2):
-            plane = file[name][first := (0,) * (file[name].ndim - 2)]
+            plane = file[name][(0,) * (file[name].ndim - 2)]
             with contextlib.suppress(BadInput):  # the engine cannot read it
                 stored = _datasets.open(_datasets.Names([path]), name, apply_valid_range=True)
-                is_land = np.isnan(stored[first].values) & np.isfinite(plane.values)
+                is_land = np.isnan(stored[(0,) * (len(stored.shape) - 2)].values) & np.isfinite(plane.values)
                 if is_land.any():
                     yield path, plane.copy(data=is_land), plane.values[is_land][0]
 

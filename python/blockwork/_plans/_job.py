@@ -26,6 +26,7 @@ from .._errors import BadInput, warn
 from ._grid import Grid, Neighbors, Windows, neighbors_named
 from .._reading._job_input import JobInput, LastCheck
 from .._reading._north_fold import Words
+from .._reading._tiles import Tiles
 from ._output_steps import OutputSteps
 from .._workers._random import Generators, may_draw
 from ._result import Result, printable
@@ -56,8 +57,8 @@ class Job(StatisticsSteps, OutputSteps, AlgorithmSteps, SlidingSteps):
                  blocks: int | Sequence[int] = (),
                  ghost: int | Sequence[int] = (), periodic: Sequence[bool] | str | Iterable[str] = (),
                  boundaries: Sequence[Sequence[int]] = (), dims: Sequence[Hashable] = (),
-                 windows: Windows | None = None) -> None:
-        self.grid = Grid(cells, blocks, ghost, periodic, boundaries, dims, windows)
+                 windows: Windows | None = None, tiles: Tiles | None = None) -> None:
+        self.grid = Grid(cells, blocks, ghost, periodic, boundaries, dims, windows, tiles)
         self._plan = _engine.Job(self.grid._decomposition)
         self._variables = Variables(self.grid)
         self._history = _recipes.History()
