@@ -10,6 +10,7 @@ from .._reading._dimensions import Dimensions
 from .._launching._recipes import remade
 from .._errors import BadInput
 from .._reading._input import Input, is_flag, names_in, periodic_names
+from .._reading._tiles import Tiles
 
 Neighbors = Literal["all", "faces"]
 Axes = int | Hashable | Sequence[int | Hashable]
@@ -75,6 +76,8 @@ class Grid:
             that is read.
         windows: to go along one axis in `Windows`; see `Job.each_window`. Then `blocks`, ids and
             positions are those of one window, and `block.grid` has the present window's bounds.
+        tiles: if the last two axes hold several `Tiles`. No block lies in two, so the blocks along the rows are a
+            multiple of their count, and by default that count. Links, ghosts and labels cross the joins.
     """
 
     _recipe: Any
@@ -84,11 +87,11 @@ class Grid:
                  blocks: int | Sequence[int] = (),
                  ghost: int | Sequence[int] = (), periodic: Sequence[bool] | str | Iterable[str] = (),
                  boundaries: Sequence[Sequence[int]] = (), dims: Sequence[Hashable] = (),
-                 windows: Windows | None = None) -> None:
+                 windows: Windows | None = None, tiles: Tiles | None = None) -> None:
         if isinstance(cells, Mapping):
             dims = dims or list(cells)
             cells = [cells[name] for name in dims]
-        self.windows = windows
+        self.windows, self.tiles = windows, tiles
         flags = _periodic_flags(periodic, dims)
         self._periodic_axes = {axis for axis, wraps in enumerate(flags) if wraps}
         self._boundaries = [whole_numbers(along) for along in boundaries]
@@ -97,7 +100,7 @@ class Grid:
             whole_numbers(cells), whole_numbers(blocks), whole_numbers(ghost),
             flags, self._boundaries,
             windows and _engine.Windows(_axis_number(windows.axis, axis_of), windows.blocks,
-                                        windows.max_block_cells))
+                                        windows.max_block_cells), tiles and tiles._for_engine())
         self.window_count: int = self._decomposition.window_count()
         self.cells: tuple[int, ...] = self._decomposition.cells()
         self.blocks: tuple[int, ...] = self._decomposition.blocks()
