@@ -17,7 +17,7 @@ from .._writing._outputs import Table
 from . import _carrying, _fields, _fold_swap, _ghosts, _merging, _sources
 from ._algorithm_steps import AlgorithmSteps
 from .._fingerprint._arguments import describes_its_steps
-from ._block import Answer, Merged, Outbox, PlanContext, RoutedOutbox, takes_block, with_block
+from ._block import Answer, Carried, Merged, Outbox, PlanContext, RoutedOutbox, takes_block, with_block
 from .._reading._adjacency import Adjacency
 from .._fingerprint._code import hash_of_extensions, is_analysts_code
 from .._fingerprint._digest import Digest, as_input, digest_of
@@ -37,8 +37,8 @@ from .._fingerprint._variables import Variables
 
 T = TypeVar("T")
 Callback = TypeVar("Callback", bound=Callable[..., Any])
-_KEEP_THE_STATE = {"add_to_fingerprint", "every", "merge", "order", "repeat", "repeat_while", "swap_ghosts", "update",
-                   "when"}
+_KEEP_THE_STATE = {"add_to_fingerprint", "carry", "every", "merge", "order", "repeat", "repeat_while",
+                   "swap_ghosts", "update", "when"}
 
 
 @describes_its_steps
@@ -78,6 +78,7 @@ class Job(StatisticsSteps, OutputSteps, AlgorithmSteps, SlidingSteps):
         self._meanwhile: Callable[[], Any] | None = None  # runs on a thread while the workers do
         self._useful_processes: int | None = None  # set if it is a call of the library
         self._open_scopes: list[tuple[str, int]] = []  # the loops and conditions, with their counts or periods
+        self._updated: list[Merged] = []
         self._unused_scopes = 0
         self._compares_dimensions = False
         self._scans_windows = False
@@ -322,7 +323,15 @@ class Job(StatisticsSteps, OutputSteps, AlgorithmSteps, SlidingSteps):
         valuer = _merging.tagging(self._callback(value_of, 1))
         return Merged(self.grid, self._plan.merge(valuer, self._combiner(combine), _merging.hints(schedule)))
 
-    def update(self, carried: Merged[T], value: Merged[T]) -> None:
+    def carry(self, value: Merged[T]) -> Carried[T]:
+        """A variable of the plan, which begins with the value that `value` has here. See `update`."""
+        _carrying.check_value(self.grid, value)
+        self._variables.check(value)  # This step reads it, as a callback would.
+        carried = Carried(value, self._plan.new_value())
+        self._plan.update(carried._index, value._index)
+        return carried
+
+    def update(self, carried: Carried[T], value: Merged[T]) -> None:
         """From here on, `carried` has the value that `value` has here, as after an assignment in a serial program.
 
         So a loop can carry a value from one iteration to the next. It takes no round.
@@ -331,7 +340,7 @@ class Job(StatisticsSteps, OutputSteps, AlgorithmSteps, SlidingSteps):
             >>> import blockwork as bw, operator
             >>> job = bw.Job(blocks=4)
             >>> _ = job.load(lambda block: 1)
-            >>> total = job.merge(lambda x: x, operator.add)
+            >>> total = job.carry(job.merge(lambda x: x, operator.add))
             >>> with job.repeat(2):
             ...     _ = job.each(lambda x, block: block.get(total))
             ...     job.update(total, job.merge(lambda x: x, operator.add))
@@ -339,6 +348,8 @@ class Job(StatisticsSteps, OutputSteps, AlgorithmSteps, SlidingSteps):
             64
         """
         _carrying.check_update(self.grid, carried, value)
+        self._variables.check(value)  # This step reads it, as a callback would.
+        self._updated.append(carried)
         self._plan.update(carried._index, value._index)
 
     def merge_along(self, axes: int | Hashable | Sequence[int | Hashable],
@@ -508,6 +519,7 @@ class Job(StatisticsSteps, OutputSteps, AlgorithmSteps, SlidingSteps):
             raise BadInput("call run() after the `with` statements, once all steps are declared")
         if self._unused_scopes > 0:
             raise BadInput("loops and conditions need `with`, as in `with job.repeat(3):`")
+        _carrying.refuse_copies(self._variables, self._updated)
         self.grid._dimensions.check_labels()
         run_options = _options.run_options(self._options | options)
         if _engine.is_for_pool(run_options):
@@ -750,7 +762,9 @@ class Job(StatisticsSteps, OutputSteps, AlgorithmSteps, SlidingSteps):
     @contextlib.contextmanager
     def _enter(self, kind: tuple[str, int], begin: Callable[[], int], close: Callable[[int], None]) -> Iterator[None]:
         self._unused_scopes -= 1
-        handles = _carrying.Handles(self.grid, self._variables, kind[0], self._open_scopes)
+        may_be_named = not _arguments.is_in_library_call() and any(
+            isinstance(step.returned, (Merged, dict, list, tuple)) for step in self._history.steps)
+        handles = _carrying.Handles(self.grid, self._variables, kind[0], self._open_scopes, may_be_named)
         scope = begin()
         self._open_scopes.append(kind)
         yield  # after an exception the scope stays open, and so the half-made plan cannot run
