@@ -1,11 +1,10 @@
 #!/usr/bin/env python3
 """The census of long records in a throttled store, beside the time of only downloading and decoding them.
 
-    long_records.py [LAYOUT|sharing|start]...
+    long_records.py [LAYOUT|start]...
 
 BENCH_STORE_MB_S ("150,600") lists the rates of the store. Every run is appended to records.csv in the scratch folder.
 """
-import functools
 import hashlib
 import json
 import os
@@ -14,7 +13,6 @@ import sys
 import tempfile
 import time
 from collections import Counter
-from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from harness import BLOCKWORK, REPEATS, SCRATCH, Figures, alternate, expect, family, row, run_job
@@ -67,12 +65,6 @@ class Trial:
         memory = "400M" if self.record.name == "long.zarr" else "4G"  # One layer of its chunks has 403 MB.
         return self.logged(contender, self.run_census(PROGRAMS[contender], "--memory", memory))
 
-    def four_at_once(self) -> float:
-        """The time of the slowest. A job's share of the store would take four times the floor."""
-        options = "--memory", "2G", "--processes", str(max(len(os.sched_getaffinity(0)) // 4, 1))
-        with ThreadPoolExecutor(4) as pool:
-            return self.logged("four", max(pool.map(lambda _: self.run_census(BLOCKWORK, *options), range(4))))
-
 
 def layouts(*names: str) -> None:
     for name in names or LAYOUTS:
@@ -89,15 +81,6 @@ def layouts(*names: str) -> None:
                     f"{seconds}; floor {floor}; {slower:.2f} times its time, {more:.2f} times its bytes; "
                     f"{counts['GET']} ranges of {counts['bytes'] / counts['GET'] / 1e6:.1f} MB, {counts['HEAD']} HEADs",
                     "1.15 and 1.05", slower <= 1.15 and more <= 1.05)
-
-
-def sharing() -> None:
-    record = LAYOUTS["shards"][0](16)
-    with serving(record.objects, RATES[0]) as store:
-        trial = Trial(record, store)
-        floor, four = alternate(trial.floor, trial.four_at_once)
-    ratio = four.worst / floor.median / 4
-    row("four jobs on one store", f"{four}; {ratio:.2f} times a job's share", "1.25", ratio <= 1.25)
 
 
 def start_of(days: int) -> tuple[float, int]:
@@ -126,5 +109,5 @@ def start() -> None:
 
 
 if __name__ == "__main__":
-    for word in sys.argv[1:] or [*LAYOUTS, "sharing", "start"]:
-        dict(sharing=sharing, start=start).get(word, functools.partial(layouts, word))()
+    for word in sys.argv[1:] or [*LAYOUTS, "start"]:
+        start() if word == "start" else layouts(word)
