@@ -122,8 +122,10 @@ void address_and_sign(Transfer& transfer, const std::map<std::string, std::strin
   transfer.url =
       endpoint.substr(0, scheme_size) + host + path + (encoded.empty() ? "" : "?") + encoded;
   transfer.ca_bundle = access.ca_bundle;
-  // Some servers would otherwise keep as much of a broken upload as they have got.
-  if (transfer.body.size() > (access.keys.id.empty() ? 0 : max_hashed_bytes)) {
+  // Some servers would otherwise keep as much of a broken upload as they have got. For a batch of
+  // deletes, S3 demands it.
+  if (transfer.body.size() > (access.keys.id.empty() ? 0 : max_hashed_bytes) ||
+      query.contains("delete")) {
     const ForkGuard guard;
     transfer.headers["content-md5"] = md5_in_base64(transfer.body);
   }

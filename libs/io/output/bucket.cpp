@@ -57,12 +57,6 @@ void put_all(std::span<const std::pair<std::string, Bytes>> urls_and_contents) {
   send(requests);
 }
 
-void remove_all(std::span<const std::string> urls) {
-  std::vector<objects::Request> requests;
-  for (const std::string& url : urls) requests.push_back({"DELETE", url});
-  send(requests);
-}
-
 void remove_if_unchanged(std::span<const objects::Object> versions) {
   std::vector<objects::Request> requests;
   for (const objects::Object& one : versions) {
@@ -97,11 +91,7 @@ void empty_attempt(const Destination& destination, const std::string& attempt_pr
     if (!url.substr(attempt_prefix.size()).starts_with(upload_prefix)) continue;
     if (const auto id = client.get(url)) client.abort_upload({destination.path(), id->bytes});
   }
-  constexpr std::size_t batch = 16 * requests_at_once;
-  for (std::size_t first = 0; first < urls.size(); first += batch) {
-    remove_all(std::span(urls).subspan(first, std::min(batch, urls.size() - first)));
-    destination.count_progress();
-  }
+  remove_all(urls, {}, [&] { destination.count_progress(); });
 }
 
 }  // namespace bw::io

@@ -6,6 +6,7 @@
 
 #include "io/output/destination.hpp"
 #include "objects/client.hpp"
+#include "objects/removing.hpp"
 
 namespace bw::io {
 
@@ -30,7 +31,7 @@ inline std::size_t parts_in_memory(std::uint64_t part_bytes) {
 
 // Sends many requests at once. A DELETE of what is absent succeeds.
 void put_all(std::span<const std::pair<std::string, Bytes>> urls_and_contents);
-void remove_all(std::span<const std::string> urls);
+using objects::remove_all;
 void remove_if_unchanged(std::span<const objects::Object> versions);  // by their ETags
 
 // A large store takes longer to list than a writer may stall, so each page counts as progress.
