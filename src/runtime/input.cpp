@@ -22,6 +22,9 @@ namespace bw {
 namespace {
 
 constexpr std::size_t max_threads = 32;
+// A web server has no listings, so each file's version takes a round trip. Apache serves 150
+// requests at once by default.
+constexpr std::size_t max_threads_for_urls = 128;
 
 [[noreturn]] void cannot_read(const std::string& path, int error) {
   throw BadInput(fmt::format("{}: cannot be read: {}", path, std::strerror(error)));
@@ -127,30 +130,31 @@ std::optional<std::vector<std::string>> few_entries_of(const std::string& direct
 
 // `root` is the directory that is being listed, if any. Directories then come with their entries.
 std::vector<Status> stat_all(std::span<const std::string> paths, const std::string& root = "") {
-  const std::size_t max_in_batch = std::ranges::any_of(paths, objects::is_url) ? 1 : 16;
+  const bool has_urls = std::ranges::any_of(paths, objects::is_url);
+  const std::size_t threads = has_urls ? max_threads_for_urls : max_threads;
+  const std::size_t max_in_batch = has_urls ? 1 : 16;
   const std::size_t in_batch =
       root.empty() ? max_in_batch
                    : std::clamp<std::size_t>(paths.size() / max_threads, 1, max_in_batch);
   std::vector<Status> all(paths.size());
-  on_threads_as_needed(
-      (paths.size() + in_batch - 1) / in_batch, max_threads, [&](std::size_t batch) {
-        const auto some =
-            paths.subspan(batch * in_batch, std::min(in_batch, paths.size() - batch * in_batch));
-        const auto found = std::make_shared<std::vector<Status>>();
-        const auto look = [found, root, own = std::vector(some.begin(), some.end())] {
-          for (const std::string& path : own) {
-            Status& status = found->emplace_back(status_of(path, root));
-            if (status.is_directory && !root.empty()) status.entries = few_entries_of(path);
-          }
-        };
-        objects::is_url(some[0]) ? look() : wait_for_storage<JobFailed>(some[0], look);
-        for (std::size_t i = 0; i < some.size(); ++i) {
-          Status& status = all[batch * in_batch + i] = std::move((*found)[i]);
-          if (status.is_copy) status.stamp = detail::stamp_of_contents(some[i], status.stamp);
-          if (status.is_directory && !root.empty() && !status.entries)
-            status.entries = entries_of(some[i]);
-        }
-      });
+  on_threads_as_needed((paths.size() + in_batch - 1) / in_batch, threads, [&](std::size_t batch) {
+    const auto some =
+        paths.subspan(batch * in_batch, std::min(in_batch, paths.size() - batch * in_batch));
+    const auto found = std::make_shared<std::vector<Status>>();
+    const auto look = [found, root, own = std::vector(some.begin(), some.end())] {
+      for (const std::string& path : own) {
+        Status& status = found->emplace_back(status_of(path, root));
+        if (status.is_directory && !root.empty()) status.entries = few_entries_of(path);
+      }
+    };
+    objects::is_url(some[0]) ? look() : wait_for_storage<JobFailed>(some[0], look);
+    for (std::size_t i = 0; i < some.size(); ++i) {
+      Status& status = all[batch * in_batch + i] = std::move((*found)[i]);
+      if (status.is_copy) status.stamp = detail::stamp_of_contents(some[i], status.stamp);
+      if (status.is_directory && !root.empty() && !status.entries)
+        status.entries = entries_of(some[i]);
+    }
+  });
   return all;
 }
 

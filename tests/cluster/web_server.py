@@ -10,7 +10,7 @@ import zlib
 
 @contextlib.contextmanager
 def serving(folder, answers_head=True, compresses_from_bytes=None, otherwise=None, fault=lambda path: None,
-            gives_dates=False):
+            gives_dates=False, on_head=lambda: None):
     """Gives its URL. `otherwise` is the contents of any chunk of Zarr 2 that has no file.
 
     `fault(path)` may give a status to answer with, or a function that gives what to send of a reply that has no
@@ -41,7 +41,9 @@ def serving(folder, answers_head=True, compresses_from_bytes=None, otherwise=Non
                 headers["Content-Encoding"], body = "gzip", gzip.compress(body, 1)
             self.reply(206, headers, body)
 
-        do_HEAD = do_GET
+        def do_HEAD(self):
+            on_head()
+            self.do_GET()
 
         def reply(self, status, headers, body):
             if callable(self.fault):

@@ -95,9 +95,9 @@ Entries list(const Span& span, bool is_sample) {
 
 std::vector<Entries> list_all(std::span<const Span> spans) {
   std::vector<Entries> found(spans.size());
-  // A span of a web server has many requests in flight by itself.
+  // A span of a web server has 32 requests in flight by itself, and Apache serves 150 by default.
   const bool is_on_web = std::ranges::any_of(spans, [](auto& span) { return !span.keys.empty(); });
-  in_parallel(spans.size(), is_on_web ? 2 : max_threads, [&](std::size_t i) {
+  in_parallel(spans.size(), is_on_web ? 4 : max_threads, [&](std::size_t i) {
     found[i] = list(spans[i], std::ssize(spans) >= max_spans / 2);
   });
   return found;
