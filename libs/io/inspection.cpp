@@ -20,6 +20,7 @@
 #include "io/formats/zarr_chunks.hpp"
 #include "io/input_packings.hpp"
 #include "io/missing_values.hpp"
+#include "io/remote/remote_file.hpp"
 #include "io/slow_start.hpp"
 #include "io/stored_array.hpp"
 #include "objects/client.hpp"
@@ -31,6 +32,7 @@ namespace {
 
 constexpr std::int64_t max_coordinate_bytes = 4 << 20;
 constexpr std::size_t max_threads_for_a_store = 16;
+constexpr std::int64_t unknown_header_bytes = 8 << 10;
 
 // Opening a NetCDF-4 file takes milliseconds, which for years of daily files is longer than a
 // census. On remote storage most of that is waiting, so even a few cores get several processes.
@@ -53,12 +55,13 @@ FileIndex inspect_netcdf(const InputFile& file) try {
 
 // Nothing says whether a URL names a file or a store, so the likelier is tried first. A web server
 // may answer for a store's directory with a page, or with a refusal.
-FileIndex inspect_remote(const std::string& url) {
+FileIndex inspect_remote(const std::string& url, std::int64_t first_page_bytes) {
   const bool is_likely_zarr = url.ends_with('/') || (url + "/").find(".zarr/") != std::string::npos;
   if (std::optional<FileIndex> store = is_likely_zarr ? inspect_zarr(url) : std::nullopt)
     return std::move(*store);
   try {
-    const auto file = url.ends_with('/') ? nullptr : InputFile::open_if_present(url);
+    const auto file =
+        url.ends_with('/') ? nullptr : RemoteFile::open_if_present(url, first_page_bytes);
     if (!file) refuse(url, "cannot be read: there is no such object or Zarr store");
     return inspect_netcdf(*file);
   } catch (const BadInput&) {
@@ -71,8 +74,8 @@ FileIndex inspect_remote(const std::string& url) {
   }
 }
 
-FileIndex inspect_header(const std::string& path) {
-  if (objects::is_url(path)) return inspect_remote(path);
+FileIndex inspect_header(const std::string& path, std::int64_t first_page_bytes) {
+  if (objects::is_url(path)) return inspect_remote(path, first_page_bytes);
   const std::shared_ptr<const InputFile> file = InputFile::open_and_cache(path);
   if (!file) refuse_unknown_scheme(path);
   if (!file) refuse(path, "cannot be read: No such file or directory");
@@ -212,8 +215,15 @@ std::vector<FileIndex> inspect_here(std::span<const std::string> paths, std::siz
   for (std::size_t first = 0; first < processes; ++first) {
     children.emplace_back([&, first](const Forked::Send& send) {
       try {
+        // The cells that come with the header of an object are fetched again by the job. So each
+        // file gets the first page that would have suited the one before it.
+        std::int64_t page_bytes =
+            files > 1 ? unknown_header_bytes : RemoteFile::max_first_page_bytes;
         for (std::size_t i = first; i < paths.size(); i += processes) {
-          send(to_bytes(Outcome(completed(inspect_header(paths[i]), files))));
+          FileIndex index = completed(inspect_header(paths[i], page_bytes), files);
+          page_bytes = classic_header_bytes(index).value_or(
+              RemoteFile::usual_first_page_bytes(index.version.stamp.bytes));
+          send(to_bytes(Outcome(std::move(index))));
         }
       } catch (...) {
         send_failure(send);
@@ -305,7 +315,7 @@ std::vector<ListedFile> versions_of(std::span<const std::string> paths) {
     return files;
   }
   std::vector<std::optional<objects::Object>> found = objects::Client().find_listed(paths);
-  in_parallel(paths.size(), 2 * max_threads_for_a_store, [&](std::size_t i) {
+  in_parallel(paths.size(), 8 * max_threads_for_a_store, [&](std::size_t i) {
     const auto object = found[i] ? found[i] : objects::Client().head(paths[i]);
     if (object) files[i] = {"", FileStamp::of_object(object->bytes, object->etag), object->etag};
   });

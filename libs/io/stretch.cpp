@@ -7,6 +7,7 @@
 #include <numeric>
 
 #include "io/coordinates.hpp"
+#include "io/formats/formats.hpp"
 #include "io/index_cache.hpp"
 #include "io/inspection.hpp"
 #include "io/machine_memo.hpp"
@@ -196,7 +197,10 @@ const Encoding& Stretch::encoding(std::size_t variable, const Packing& packing) 
 
 FileIndex Stretch::read_header(std::size_t file) const {
   const ListedFile& listed = files_[file];
-  return inspect_listed(*InputFile::open_cached(listed.path, {listed.stamp, listed.etag}, opening));
+  const FileVersion listed_version{listed.stamp, listed.etag};
+  if (objects::is_url(listed.path))
+    return inspect_listed(RemoteFile(listed.path, listed_version, classic_header_bytes(*model_)));
+  return inspect_listed(*InputFile::open_cached(listed.path, listed_version, opening));
 }
 
 // Each chunk of such a file is read again for each of the model's that meets it. If that is too

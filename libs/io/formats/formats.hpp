@@ -9,6 +9,9 @@ namespace bw::io {
 
 // Classic, 64-bit offset or CDF-5.
 FileIndex inspect_netcdf_classic(const InputFile& file);
+// How much of such a file precedes the cells of its fields, which is its header and mostly its
+// coordinates. Nothing if the file is not laid out like a classic one. It bears only on speed.
+std::optional<std::int64_t> classic_header_bytes(const FileIndex& file);
 
 // Uses the NetCDF and HDF5 libraries, which allow no threads and may crash on a damaged file.
 FileIndex inspect_netcdf4(const InputFile& file);

@@ -30,12 +30,26 @@ class Hdf5Fields {
   std::string_view rest_;
 };
 
-// Stops early at the end of the file. All addresses count from `base`.
-inline std::string read_hdf5_bytes(const InputFile& file, std::int64_t base, std::uint64_t address,
-                                   std::uint64_t bytes) {
+// How many of these bytes lie before the end of the file. All addresses count from `base`.
+inline std::uint64_t hdf5_bytes_within(const InputFile& file, std::int64_t base,
+                                       std::uint64_t address, std::uint64_t bytes) {
   const auto size = static_cast<std::uint64_t>(std::max<std::int64_t>(file.size() - base, 0));
   if (address >= size) damaged_index(file);
-  return file.read(base + address, std::min(bytes, size - address));
+  return std::min(bytes, size - address);
+}
+
+// For the headers, which lie together, so that what is fetched around one piece serves the next.
+inline std::string read_hdf5_bytes(const InputFile& file, std::int64_t base, std::uint64_t address,
+                                   std::uint64_t bytes) {
+  return file.read(base + address, hdf5_bytes_within(file, base, address, bytes));
+}
+
+// For a node of an index. It lies among the chunks, so nothing is fetched around it.
+inline std::string read_hdf5_node(const InputFile& file, std::int64_t base, std::uint64_t address,
+                                  std::uint64_t bytes) {
+  std::string node(hdf5_bytes_within(file, base, address, bytes), '\0');
+  file.read(base + address, std::as_writable_bytes(std::span(node)));
+  return node;
 }
 
 }  // namespace bw::io

@@ -58,8 +58,8 @@ Node read_node(const InputFile& file, const Hdf5BTree& tree, const Coords& chunk
                std::uint64_t address) {
   const std::int64_t key_bytes = 8 + 8 * (chunk_shape.size() + std::ssize(tree.surplus_axes) + 1);
   const std::string bytes =
-      read_hdf5_bytes(file, tree.base, address,
-                      8 + 2 * address_bytes + tree.max_children * (key_bytes + address_bytes));
+      read_hdf5_node(file, tree.base, address,
+                     8 + 2 * address_bytes + tree.max_children * (key_bytes + address_bytes));
   Hdf5Fields fields(file, bytes);
   constexpr std::uint64_t node_of_chunks = 1;
   if (fields.take(4) != "TREE" || fields.number(1) != node_of_chunks) damaged_index(file);

@@ -201,7 +201,7 @@ class Search {
     static auto& blocks = *new IndexCache<std::string>(1024);  // of up to 20 KB each
     const auto& text = *held_.emplace_back(blocks.get(array_, address, [&] {
       check(bytes < static_cast<Number>(file_->size()));
-      std::string read = read_hdf5_bytes(*file_, index_.base, address, bytes + checksum_bytes);
+      std::string read = read_hdf5_node(*file_, index_.base, address, bytes + checksum_bytes);
       Hdf5Fields fields(*file_, read);
       const std::uint32_t checksum = checksum_of(fields.take(bytes));
       check(checksum == fields.number(checksum_bytes));

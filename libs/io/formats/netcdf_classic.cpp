@@ -8,6 +8,7 @@
 #include <bit>
 #include <set>
 
+#include "base/arithmetic.hpp"
 #include "io/data_type.hpp"
 #include "io/formats/formats.hpp"
 
@@ -16,6 +17,7 @@ namespace {
 
 constexpr bool swapped = std::endian::native != std::endian::big;
 constexpr std::int64_t max_bytes = std::int64_t{1} << 60;
+constexpr std::int64_t header_step_bytes = 2 << 10;
 
 std::int64_t padded(std::int64_t bytes) { return (bytes + 3) / 4 * 4; }
 
@@ -60,8 +62,8 @@ class Parser {
   std::string_view take(std::int64_t bytes) {
     if (bytes > file_.size() - position_) damaged();
     if (const std::int64_t have = std::ssize(header_); position_ + bytes > have) {
-      constexpr std::int64_t min_read_bytes = 8 << 10;
-      const std::int64_t wanted = std::max({position_ + bytes, 2 * have, min_read_bytes});
+      const std::int64_t wanted =
+          divide_up(position_ + bytes, header_step_bytes) * header_step_bytes;
       header_ += file_.read(have, std::min(wanted, file_.size()) - have);
     }
     position_ += bytes;
@@ -200,5 +202,17 @@ DataType netcdf_type(std::uint64_t number) {
 }
 
 FileIndex inspect_netcdf_classic(const InputFile& file) { return Parser(file).parse(); }
+
+std::optional<std::int64_t> classic_header_bytes(const FileIndex& file) {
+  std::int64_t first_cell = file.version.stamp.bytes;
+  for (const Storage& storage : file.storage) {
+    if (std::holds_alternative<InMemory>(storage.chunks)) continue;
+    const auto* place = std::get_if<Contiguous>(&storage.chunks);
+    if (place == nullptr || storage.encoding.swapped != swapped) return std::nullopt;
+    const bool is_field = storage.shape.size() > 1;
+    if (is_field) first_cell = std::min(first_cell, place->offset);
+  }
+  return divide_up(first_cell, header_step_bytes) * header_step_bytes;
+}
 
 }  // namespace bw::io

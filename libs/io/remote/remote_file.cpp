@@ -15,7 +15,6 @@
 namespace bw::io {
 namespace {
 
-constexpr std::int64_t max_first_page_bytes = 256 << 10;
 constexpr std::int64_t max_page_bytes = 64 << 10;
 constexpr std::int64_t min_page_bytes = 16 << 10;
 constexpr std::int64_t max_whole_object_bytes = 64 << 10;
@@ -31,6 +30,12 @@ struct WholeObjects {
 
 bool is_wanted_whole(std::uint64_t id) {
   return objects::Shared<WholeObjects>::with([&](auto& all) { return all.ids.contains(id); });
+}
+
+// The cells in a page are mostly fetched again, so a small object has small pages.
+std::int64_t page_bytes(std::int64_t size, std::int64_t most) {
+  if (size <= max_whole_object_bytes) return max_whole_object_bytes;
+  return std::clamp(size / 128, min_page_bytes, most);
 }
 
 std::int64_t bytes_in(InputFile::Buffers buffers) {
@@ -49,9 +54,11 @@ FileVersion version_of(const objects::Object& object) {
   return {FileStamp::of_object(object.bytes, object.etag), object.etag};
 }
 
-std::shared_ptr<const RemoteFile> RemoteFile::open_if_present(const std::string& url) {
+std::shared_ptr<const RemoteFile> RemoteFile::open_if_present(const std::string& url,
+                                                              std::int64_t first_page_bytes) {
   ++detail::input_counters().opens;
-  std::optional<objects::Contents> start = objects::Client().get_start(url, max_first_page_bytes);
+  std::optional<objects::Contents> start =
+      objects::Client().get_start(url, std::min(first_page_bytes, max_first_page_bytes));
   if (!start) return nullptr;
   detail::input_counters().bytes_read += std::ssize(start->bytes);
   FileVersion version = version_of(start->object);
@@ -84,15 +91,19 @@ std::exception_ptr RemoteFile::error_of_signature() const {
                         "are two files, download them"));
 }
 
-// The cells in a page are mostly fetched again, so a small object has small pages.
+std::int64_t RemoteFile::usual_first_page_bytes(std::int64_t size) {
+  return page_bytes(size, max_first_page_bytes);
+}
+
 RemoteFile::Page RemoteFile::page_at(std::int64_t offset) const {
-  const std::int64_t share =
-      size() <= max_whole_object_bytes ? max_whole_object_bytes : size() / 128;
   const auto first = pages().find(id(), 0);
   if (!first && is_wanted_whole(id())) return {0, size()};
-  const std::int64_t first_bytes =
-      first ? std::ssize(*first) : std::clamp(share, min_page_bytes, max_first_page_bytes);
-  const std::int64_t step = std::clamp(share, min_page_bytes, max_page_bytes);
+  const std::int64_t usual = usual_first_page_bytes(size());
+  const bool takes_hint = header_bytes_ && size() > max_whole_object_bytes;
+  const std::int64_t expected = takes_hint ? std::min(*header_bytes_, max_first_page_bytes) : usual;
+  std::int64_t first_bytes = first ? std::ssize(*first) : expected;
+  if (offset >= first_bytes) first_bytes = usual;
+  const std::int64_t step = page_bytes(size(), max_page_bytes);
   const Page page = offset < first_bytes ? Page{0, first_bytes} : Page{offset / step * step, step};
   return {page.offset, std::min(page.bytes, size() - page.offset)};
 }
@@ -117,8 +128,10 @@ void RemoteFile::read_metadata(std::int64_t offset, std::span<std::byte> out) co
       read_cells(place.offset, std::array{std::as_writable_bytes(std::span(bytes))});
       return bytes;
     });
-    // Another thread may have put a shorter first page in the place of the one that was seen.
-    if (offset - place.offset >= std::ssize(*page)) continue;
+    if (offset - place.offset >= std::ssize(*page)) {  // The first page has proved too short.
+      pages().forget(id(), place.offset);
+      continue;
+    }
     const std::size_t count =
         page->copy(reinterpret_cast<char*>(out.data()), out.size(), offset - place.offset);
     offset += static_cast<std::int64_t>(count);

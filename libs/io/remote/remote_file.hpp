@@ -9,11 +9,19 @@ namespace bw::io {
 // gives bytes of that version or throws. See journal/reading-objects.md.
 class RemoteFile final : public InputFile {
  public:
-  // It fetches the first page too, which is all of a small object.
-  static std::shared_ptr<const RemoteFile> open_if_present(const std::string& url);
+  static constexpr std::int64_t max_first_page_bytes = 256 << 10;
 
-  RemoteFile(std::string url, FileVersion version)
-      : InputFile(std::move(url), std::move(version)) {}
+  // It fetches the first page too, which by default is all of a small object.
+  static std::shared_ptr<const RemoteFile> open_if_present(
+      const std::string& url, std::int64_t first_page_bytes = max_first_page_bytes);
+
+  // If the length of the header is known, the first page ends with it. Should more be needed after
+  // all, that costs a request.
+  RemoteFile(std::string url, FileVersion version, std::optional<std::int64_t> header_bytes = {})
+      : InputFile(std::move(url), std::move(version)), header_bytes_(header_bytes) {}
+
+  // The first page of an object of this size, if nothing is known of its header.
+  static std::int64_t usual_first_page_bytes(std::int64_t size);
 
   // While this lives, the object's first page is all of it, unless that page is known already. So
   // whichever thread reads its header fetches the cells too.
@@ -47,6 +55,8 @@ class RemoteFile final : public InputFile {
   bool copy_from_known_page(const Range& range) const;
   std::exception_ptr error_of_signature() const;
   std::uint64_t id() const;
+
+  std::optional<std::int64_t> header_bytes_;
 };
 
 // Throws BadInput if it has no strong ETag.
