@@ -3,8 +3,12 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <blockwork/errors.hpp>
 #include <cmath>
+#include <future>
 
+#include "io/peek.hpp"
+#include "io/supplied_file.hpp"
 #include "io/variable_layout.hpp"
 
 namespace bw::grids {
@@ -13,8 +17,8 @@ namespace {
 // Fewer cells than this may fit a pattern by chance.
 constexpr std::int64_t min_telling_cells = 8;
 
-// The field's first plane. Every machine reads it, so of a large one it is only some rows: those
-// from about `row` on, or else the middle ones.
+// The field's first plane. Of a large one it is only some rows: those from about `row` on, or else
+// the middle ones.
 class Plane {
  public:
   Plane(const Variable& all, const Coordinate1D& x, std::optional<std::int64_t> row = {})
@@ -30,8 +34,8 @@ class Plane {
     rows = std::clamp<std::int64_t>(max_cells / columns, 1, all_rows);
     first_row = row ? std::min(*row, all_rows - rows) : (all_rows - rows) / 2;
     // The valid range is checked by the job, which knows where the land is.
-    cells_ = all.sample<double>(
-        {{0, 0, first_row, first_column}, {1, 1, first_row + rows, first_column + columns}},
+    cells_ = io::peek(
+        all, {{0, 0, first_row, first_column}, {1, 1, first_row + rows, first_column + columns}},
         [](const Coords&, double) { return false; });
     values_ = cells_.values();
   }
@@ -168,36 +172,77 @@ bool lies_on_land(const Plane& faces, double value, const Variable& mask) {
   return majority > 0;
 }
 
-// Unless land `has_any_value`, it is the default fill of integers, which is about the least.
-void check_no_patch(const FileVariable& field, const Plane& plane, const ModelGrid& model,
-                    bool has_any_value) {
-  const std::optional<double> land = value_of_land(plane);
-  if (!land || (model.mask && !lies_on_land(plane, *land, *model.mask))) return;
-  if (!has_any_value && plane.has_less_than(*land)) return;
-  field.refuse(fmt::format(
-      "'{}' is {:.6g} all over a patch with a sharp edge, as packed land is that xarray has not "
-      "masked; give the model's own files, or mask the land with .where(){}. If it is water, give "
-      "--land-is-marked",
-      field.name(), *land, model.stagger == Stagger::none ? " or --mask" : ""));
+// What is needed to look for a field's lost land, which may be after its Dataset has gone.
+struct LandCheck {
+  std::string path;
+  std::string name;
+  Variable values;
+  Coordinate1D x;
+  std::optional<Variable> mask;
+  bool is_staggered = false;
+  bool is_from_xarray = false;
+  bool is_roms = false;
+  bool is_changed = false;
+
+  void operator()() const {
+    const Plane plane(values, x);
+    // xarray gives a `_FillValue` to a field that had none, and NetCDF's default then no longer
+    // applies.
+    constexpr double default_fill = 9.969209968386869e36;
+    if (is_from_xarray && plane.holds(default_fill)) {
+      throw BadInput(fmt::format(
+          "{}: '{}' holds NetCDF's default fill value, which xarray has not masked; give the "
+          "model's own files, or mask the land with .where()",
+          path, name));
+    }
+    check_no_patch(plane);
+    // The workers look at every cell, but only for the extremes, and the land of ROMS is in
+    // between.
+    const std::int64_t rows = values.shape()[ModelAxes::y_axis];
+    if (!is_roms || plane.rows == rows) return;
+    for (std::int64_t row = 0; row < rows; row += plane.rows) check_no_patch(Plane(values, x, row));
+  }
+
+  void check_no_patch(const Plane& plane) const {
+    const std::optional<double> land = value_of_land(plane);
+    if (!land || (mask && !lies_on_land(plane, *land, *mask))) return;
+    // Other land is the default fill of integers, which is about the least.
+    const bool has_any_value = is_roms || is_changed;
+    if (!has_any_value && plane.has_less_than(*land)) return;
+    throw BadInput(fmt::format(
+        "{}: '{}' is {:.6g} all over a patch with a sharp edge, as packed land is that xarray has "
+        "not masked; give the model's own files, or mask the land with .where(){}. If it is water, "
+        "give --land-is-marked",
+        path, name, *land, is_staggered ? "" : " or --mask"));
+  }
+};
+
+// Cells that a script supplies have no chunks which the job would fetch too.
+bool is_left_to_job(const ModelOptions& options, const ModelGrid& model) {
+  const Variable& values = model.fields[0].values;
+  return options.leaves_checks_to_job && values.is_remote() && !io::is_supplied(values.layout());
 }
 
 }  // namespace
 
 void check_stagger_not_lost(const FileVariable& u, const FileVariable& v,
-                            const CoordinatePair& cells, const ModelGrid& model) {
+                            const CoordinatePair& cells, const ModelOptions& options,
+                            ModelGrid& model) {
   if (cells.x.name() == "ULONG") return;  // POP's B-grid, which need not be read for this
-  const auto refuse = [&](const char* trace) {
-    u.refuse(fmt::format(
-        "'{}' and '{}' have the same coordinates, but {}, as if a C-grid's files had been merged; "
-        "give the model's own files, or --stagger after (NEMO), before (MITgcm) or none",
-        u.name(), v.name(), trace));
+  const auto refusal = [&](const char* trace) {
+    return fmt::format(
+        "{}: '{}' and '{}' have the same coordinates, but {}, as if a C-grid's files had been "
+        "merged; give the model's own files, or --stagger after (NEMO), before (MITgcm) or none",
+        u.file->path(), u.name(), v.name(), trace);
   };
-  if (model.is_along_grid() && is_merged_nemo(u, v, cells)) refuse("NEMO's names");
-  const Plane us(model.fields[0].values, model.axes.x);
-  const Plane vs(model.fields[1].values, model.axes.x);
-  if (has_land_of_faces(us, vs, 1) || has_land_of_faces(us, vs, -1)) {
-    refuse("their coasts lie on different faces");
-  }
+  if (model.is_along_grid() && is_merged_nemo(u, v, cells)) throw BadInput(refusal("NEMO's names"));
+  const CellCheck check = [fields = model.fields, x = model.axes.x,
+                           message = refusal("their coasts lie on different faces")] {
+    const Plane us(fields[0].values, x);
+    const Plane vs(fields[1].values, x);
+    if (has_land_of_faces(us, vs, 1) || has_land_of_faces(us, vs, -1)) throw BadInput(message);
+  };
+  is_left_to_job(options, model) ? model.cell_checks.push_back(check) : check();
 }
 
 bool may_have_lost_land(const FileVariable& field) {
@@ -210,26 +255,34 @@ bool may_have_lost_land(const FileVariable& field) {
   return is_changed(field) || is_from_xarray(field) || is_from_a_job(field) || marks_nothing;
 }
 
-void check_land_not_lost(const FileVariable& field, const Variable& values,
-                         const CoordinatePair& cells, const ModelGrid& model) {
-  if (!may_have_lost_land(field)) return;
-  const Plane plane(values, model.axes.x);
-  // xarray gives a `_FillValue` to a field that had none, and NetCDF's default then no longer
-  // applies.
-  constexpr double default_fill = 9.969209968386869e36;
-  if (is_from_xarray(field) && plane.holds(default_fill)) {
-    field.refuse(fmt::format(
-        "'{}' holds NetCDF's default fill value, which xarray has not masked; give the model's own "
-        "files, or mask the land with .where()",
-        field.name()));
+void check_land_not_lost(const FileVariable& u, const FileVariable& v, const CoordinatePair& cells,
+                         const ModelOptions& options, ModelGrid& model) {
+  // A mask removes cells. But on a C-grid, one on the coast still takes in its closed face.
+  if (options.land_is_marked || (model.mask && model.stagger == Stagger::none)) return;
+  std::vector<CellCheck> checks;
+  for (std::size_t i = 0; i < model.fields.size(); ++i) {
+    const FileVariable& field = i == 0 ? u : v;
+    if (!may_have_lost_land(field)) continue;
+    checks.emplace_back(LandCheck{.path = field.file->path(),
+                                  .name = field.name(),
+                                  .values = model.fields[i].values,
+                                  .x = model.axes.x,
+                                  .mask = model.mask,
+                                  .is_staggered = model.stagger != Stagger::none,
+                                  .is_from_xarray = is_from_xarray(field),
+                                  .is_roms = cells.x.name().ends_with("_rho"),
+                                  .is_changed = is_changed(field)});
   }
-  const bool is_roms = cells.x.name().ends_with("_rho");
-  check_no_patch(field, plane, model, is_roms || is_changed(field));
-  // The workers look at every cell, but only for the extremes, and the land of ROMS is in between.
-  const std::int64_t rows = values.shape()[ModelAxes::y_axis];
-  if (!is_roms || plane.rows == rows) return;
-  for (std::int64_t row = 0; row < rows; row += plane.rows)
-    check_no_patch(field, Plane(values, model.axes.x, row), model, /*has_any_value=*/true);
+  if (checks.empty() || is_left_to_job(options, model)) {
+    model.cell_checks.insert(model.cell_checks.end(), checks.begin(), checks.end());
+    return;
+  }
+  // Each may inflate a large chunk. If both are refused, u's reason is given.
+  std::future of_v = std::async(std::launch::async | std::launch::deferred, [&] {
+    if (checks.size() > 1) checks[1]();
+  });
+  checks[0]();
+  of_v.get();
 }
 
 }  // namespace bw::grids

@@ -11,6 +11,7 @@
 #include "base/threads.hpp"
 #include "io/cache/chunk_reader.hpp"
 #include "io/file_index.hpp"
+#include "io/peek.hpp"
 #include "io/reorder.hpp"
 #include "io/supplied_file.hpp"
 #include "io/variable_layout.hpp"
@@ -182,6 +183,20 @@ Array<T> Variable::sample(const Box& box, const CellFilter& matters) const {
 
 template Array<float> Variable::sample(const Box&, const CellFilter&) const;
 template Array<double> Variable::sample(const Box&, const CellFilter&) const;
+
+Array<double> io::peek(const Variable& variable, const Box& box,
+                       const Variable::CellFilter& matters) {
+  const detail::WorkerContext* worker = detail::WorkerContext::current();
+  if (worker == nullptr || !worker->running_block() || is_supplied(variable.layout()))
+    return variable.sample<double>(box, matters);
+  Array<double> values(box);
+  unpack_rows<double>(variable, matters, [&](const auto& unpack) {
+    ChunkReader::of_this_process().for_each_view(
+        variable.layout(), box, ChunkReader::Afterwards::peek,
+        [&](std::size_t, const ChunkView& view) { convert_rows(view, values.cells(), unpack); });
+  });
+  return values;
+}
 
 void Variable::read_stored(const detail::Cells& values, const Box& box, DataType type) const {
   const std::int64_t cell_bytes = io::bytes_of(type);

@@ -10,6 +10,11 @@
 namespace census {
 namespace {
 
+bw::ModelOptions with_checks_left(bw::ModelOptions options) {
+  options.leaves_checks_to_job = true;
+  return options;
+}
+
 Input input_of(const bw::Dataset& dataset, ModelGrid model, const bw::ModelOptions& options) {
   Input input{.zero_is_land = model.is_plain && options.zero_is_land,
               .announcements = {model.summary}};
@@ -38,7 +43,7 @@ bool is_refused_anyway(const bw::Dataset& dataset, const bw::ModelOptions& optio
                        const std::string& refusal) try {
   std::vector<bw::DataFile> files = dataset.files();
   if (std::erase_if(files, bw::detail::is_presumed) == 0) return true;
-  bw::find_model_grid(bw::Dataset::of(std::move(files)), options);
+  bw::find_model_grid(bw::Dataset::of(std::move(files)), with_checks_left(options));
   return false;
 } catch (const bw::BadInput& error) {
   return error.what() == refusal;
@@ -47,7 +52,7 @@ bool is_refused_anyway(const bw::Dataset& dataset, const bw::ModelOptions& optio
 // Nothing if only the headers of all files can tell.
 std::optional<ModelGrid> presume_model(const bw::Dataset& dataset, const bw::ModelOptions& options,
                                        const bw::Selection& selection) try {
-  ModelGrid model = bw::find_model_grid(dataset, options, selection);
+  ModelGrid model = bw::find_model_grid(dataset, with_checks_left(options), selection);
   const auto will_be_verified = [&](const bw::DataFile& file) {
     return !bw::detail::is_presumed(file) || file.find(model.fields.front().name) != nullptr ||
            file.find(model.fields.back().name) != nullptr;
@@ -76,7 +81,8 @@ Input open_input(const std::vector<std::string>& paths, const bw::ModelOptions& 
 
 Input open_dataset(const bw::Dataset& dataset, const bw::ModelOptions& options,
                    const bw::Selection& selection) {
-  return input_of(dataset, bw::find_model_grid(dataset, options, selection), options);
+  return input_of(dataset, bw::find_model_grid(dataset, with_checks_left(options), selection),
+                  options);
 }
 
 }  // namespace census

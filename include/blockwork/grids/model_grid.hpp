@@ -15,6 +15,7 @@
 #include <blockwork/grids/selection.hpp>
 #include <blockwork/grids/staggering.hpp>
 #include <blockwork/io/dataset.hpp>
+#include <functional>
 #include <numbers>
 #include <optional>
 #include <string>
@@ -67,6 +68,12 @@ struct ModelOptions {
   // if the range is, and the second if the values are (journal/a-contradicted-valid-range.md).
   bool ignore_valid_range = false;
   bool apply_valid_range = false;
+
+  // Leaves the checks that would fetch cells from a store in ModelGrid::cell_checks. Otherwise
+  // every machine fetches the first plane's chunks for itself, which can double a job's bytes. It
+  // is off because nothing is checked unless the job calls them. Turn it on in a job that does
+  // (journal/fetching-once.md).
+  bool leaves_checks_to_job = false;
 
   OutsideValidRange outside_valid_range() const {
     if (ignore_valid_range) return OutsideValidRange::kept;
@@ -156,6 +163,9 @@ struct ModelField {
   bool may_have_lost_land = false;
 };
 
+// Looks at cells of the first snapshot, and throws BadInput if they show that something was lost.
+using CellCheck = std::function<void()>;
+
 // What the files were taken to hold: all that is needed to make east and north velocities on cells.
 // It outlives its Dataset.
 struct ModelGrid {
@@ -177,6 +187,9 @@ struct ModelGrid {
   Rereadable rereadable;              // for Job::load
   std::string summary;                // one line for the user, on what was chosen
   std::vector<std::string> warnings;  // more of them, as on a gap in the dates
+  // See ModelOptions::leaves_checks_to_job. If a block calls them before the blocks of its window
+  // have read their cells, a store sends the chunks only once.
+  std::vector<CellCheck> cell_checks{};
 
   // The eastward and northward velocities (on a plane, along x and y) of a box of the four axes,
   // with the bits that the census starts from. Both are NaN on land. The box may reach outside the

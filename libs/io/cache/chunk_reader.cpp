@@ -88,7 +88,9 @@ ChunkReader::ChunkReader(Buffer memory, detail::WorkerContext* worker)
 void ChunkReader::for_each_view(const VariableLayout& variable, const Box& box,
                                 Afterwards afterwards, const Visit& visit) {
   const detail::ActivityScope activity(detail::Activity::reading);
-  ChunkPlanner planner(worker_, memo_, variable, box);
+  using For = ChunkPlanner::For;
+  ChunkPlanner planner(worker_, memo_, variable, box, {},
+                       afterwards == Afterwards::peek ? For::all_blocks : For::one_block);
   const std::vector<ChunkPart> parts = planner.parts_in(box);
   std::multimap<ChunkKey, ChunkPart> to_release;
   std::vector<ChunkPlanner::BlockBox> predicted;

@@ -28,7 +28,8 @@ namespace bw::io {
 // Any thread may call it, but only a callback's own thread gets cells from other machines.
 class ChunkReader final : public detail::InputService {
  public:
-  enum class Afterwards : std::uint8_t { keep, release };
+  // A block that peeks looks at cells which other blocks will read, so they are not its margin.
+  enum class Afterwards : std::uint8_t { keep, release, peek };
   using Visit = std::function<void(std::size_t position, ChunkView)>;
 
   static ChunkReader& of_this_process();
