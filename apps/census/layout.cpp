@@ -84,9 +84,30 @@ class Chooser {
       return {std::clamp<std::int64_t>(*given / longest, 1, all_rows), std::min(longest, *given)};
     }
     const std::int64_t snapshots =
-        round_up(divide_up(min_window_cells, per_snapshot(cells_)), chunk_[time_axis]);
+        round_up(divide_up(min_window_cells, per_snapshot(cells_)), snapshots_of_a_request());
     const std::int64_t rows = std::min(all_rows, divide_up(snapshots, longest));
     return {rows, std::min(longest, round_up(divide_up(snapshots, rows), chunk_[time_axis]))};
+  }
+
+  // Writers interleave the snapshots of a shard, so a shorter window would need a request for each
+  // chunk. But each machine should have a window, and a commit should not be too far off.
+  std::int64_t snapshots_of_a_request() const {
+    std::int64_t snapshots = source_.request_shape()[time_axis];
+    const auto is_too_long = [&] {
+      return snapshots * per_snapshot(cells_) > max_remote_cells_per_worker ||
+             divide_up(cells_[time_axis], snapshots) < resources_.machines;
+    };
+    while (is_too_long() && halve(snapshots, chunk_[time_axis])) continue;
+    return snapshots;
+  }
+
+  // The same goes for its levels, as far as there is room.
+  std::int64_t levels_of_a_request(Portion portion, std::int64_t block_levels) const {
+    const std::int64_t fewest = portion.levels;
+    portion.levels = std::max(fewest, std::min(source_.request_shape()[depth_axis], block_levels));
+    if (fewest < chunk_[depth_axis]) return fewest;
+    while (!memory_.fits(portion) && halve(portion.levels, fewest)) continue;
+    return portion.levels;
   }
 
   std::int64_t window_count(const Portion& portion) const {
@@ -234,7 +255,7 @@ class Chooser {
 
   // Enough for the rounds of a batch to cost little, and for every worker to decode a chunk.
   std::int64_t best_levels(Portion portion, std::int64_t block_levels) const {
-    const std::int64_t unit = portion.levels;
+    const std::int64_t unit = portion.levels = levels_of_a_request(portion, block_levels);
     const bool crosses_network = resources_.over_network && portion.machines > 1;
     const std::int64_t for_rounds =
         crosses_network ? batch_cells_across_machines : batch_cells_per_worker;

@@ -115,6 +115,11 @@ std::int64_t StoredArray::chunks_in_an_object() const {
   return count_chunks(object_shape(), chunk_shape_).product();
 }
 
+bool StoredArray::has_shards() const {
+  const auto* zarr = std::get_if<ZarrChunks>(&storage_.chunks);
+  return zarr != nullptr && zarr->shards;
+}
+
 const Encoding& StoredArray::encoding_of(std::int64_t chunk) const {
   if (stretch_ == nullptr) return encoding_;
   return stretch_->encoding(variable_,

@@ -66,9 +66,11 @@ class StoredArray {
   const Supplier* supplier() const { return supplier_; }
   // True if they must come from an object store or a web server.
   bool is_remote() const;
-  // The object that holds a chunk, as a number, and how many chunks one holds at most.
+  // The object that holds a chunk, as a number, and how many chunks and cells one holds at most.
   std::int64_t object_of(std::int64_t chunk) const;
   std::int64_t chunks_in_an_object() const;
+  Coords object_shape() const;
+  bool has_shards() const;  // Then each object begins or ends with the index of its chunks.
   const Stretch* stretch() const { return stretch_; }  // if its chunks are in presumed files
   // Whether locate() may need a request.
   bool asks_store_to_locate() const;
@@ -101,7 +103,6 @@ class StoredArray {
               std::span<std::byte> out) const;
 
  private:
-  Coords object_shape() const;
   std::shared_ptr<const StoredArray> array_with_other_chunks(std::int64_t chunk) const;
   void assemble(const StoredArray& other, std::int64_t chunk, std::span<std::byte> out) const;
   ChunkLocation locate_stored(const Coords& position) const;

@@ -4,6 +4,7 @@
 #include <fmt/ranges.h>
 
 #include <algorithm>
+#include <blockwork/detail/shards.hpp>
 #include <set>
 
 #include "io/cache/chunk_reader.hpp"
@@ -81,6 +82,12 @@ Box Variable::box() const {
 Coords Variable::chunk_shape() const {
   const Segment& first = layout_->segments[0];
   return select(first.array->chunk_shape(), {first.axes.begin(), first.axes.end()}, 1);
+}
+
+Coords detail::shard_shape(const Variable& variable) {
+  const Segment& first = variable.layout().segments[0];
+  if (!first.array->has_shards()) return variable.chunk_shape();
+  return select(first.array->object_shape(), {first.axes.begin(), first.axes.end()}, 1);
 }
 
 std::vector<std::int64_t> Variable::chunk_boundaries(int axis) const {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <blockwork/detail/computed_input.hpp>
+#include <blockwork/detail/shards.hpp>
 #include <set>
 
 #include "census/input/lost_land.hpp"
@@ -24,6 +25,13 @@ class FileSource : public Source {
   bw::Coords chunk_shape() const override {
     return u().is_compressed() ? u().chunk_shape() : Source::chunk_shape();
   }
+  bw::Coords request_shape() const override {
+    // Larger chunks are worth a request each.
+    constexpr std::int64_t max_gathered_cells = 1 << 20;
+    const bool gathers = is_remote_ && u().chunk_shape().product() < max_gathered_cells &&
+                         bw::detail::shard_shape(u()) != u().chunk_shape();
+    return gathers ? bw::detail::shard_shape(u()) : chunk_shape();
+  }
   std::vector<std::int64_t> chunk_starts() const override {
     return u().chunk_boundaries(time_axis);
   }
@@ -45,7 +53,7 @@ class FileSource : public Source {
   }
 
   void prefetch(const bw::Box& box) override {
-    if (is_remote_) prefetch_whole_levels(box);
+    if (is_remote_) prefetch_for_all(box);
     for (std::size_t c = 0; c < model_.fields.size(); ++c) {
       const bw::Variable& values = model_.fields[c].values;
       const bw::Box cells = model_.cells_read(c, with_margin(box));
@@ -65,6 +73,8 @@ class FileSource : public Source {
     return false;
   }
 
+  std::span<const bw::CellCheck> cell_checks() const override { return model_.cell_checks; }
+
   void check_no_packed_land(const Extremes& extremes) const override {
     census::check_no_packed_land(model_, extremes);
   }
@@ -80,10 +90,9 @@ class FileSource : public Source {
     }
   }
 
- private:
   // Each block asks in its own time, which would cut a store's ranges short. So the first block to
   // ask for some levels does so for all.
-  void prefetch_whole_levels(const bw::Box& box) {
+  void prefetch_for_all(const bw::Box& box) override {
     constexpr std::size_t max_remembered = 1024;
     if (asked_for_.size() > max_remembered) asked_for_.clear();
     if (!asked_for_.emplace(box.lower[time_axis], box.lower[depth_axis]).second) return;
@@ -98,6 +107,7 @@ class FileSource : public Source {
     }
   }
 
+ private:
   const bw::Variable& u() const { return model_.fields.front().values; }
   const bw::Variable& v() const { return model_.fields.back().values; }
 

@@ -166,6 +166,9 @@ class Source {
   // length.
   virtual std::vector<std::int64_t> chunk_starts() const;
 
+  // The shape of the chunks that are best fetched together, as those of a shard in a store are.
+  virtual bw::Coords request_shape() const { return chunk_shape(); }
+
   // Whether it reads no input, and so needs no cache.
   virtual bool computes_cells() const { return false; }
 
@@ -184,6 +187,8 @@ class Source {
 
   virtual std::unique_ptr<Reader> open(const bw::Box& box, std::int64_t snapshot) = 0;
 
+  // Those of bw::ModelGrid. One block calls them before any other has read a cell.
+  virtual std::span<const bw::CellCheck> cell_checks() const { return {}; }
   // Throws BadInput if the extremes of all blocks show land that has become a number.
   virtual void check_no_packed_land(const Extremes& /*extremes*/) const {}
   // The same if the survey of all blocks shows no sea.
@@ -191,6 +196,7 @@ class Source {
 
   // Hints that a box will be read soon, and that this block has read it for the last time.
   virtual void prefetch(const bw::Box& /*box*/) {}
+  virtual void prefetch_for_all(const bw::Box& /*box*/) {}  // of its snapshots and levels
   virtual void release(const bw::Box& /*box*/) {}
   virtual bool is_on_its_way(const bw::Box& /*box*/) const { return false; }  // as bw::Variable's
   // A hint that a block has read the last of its levels.

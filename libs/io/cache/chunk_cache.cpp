@@ -68,7 +68,7 @@ void locate_side_by_side(std::span<const Chunk> chunks, const auto& locate) {
   for (std::size_t i = 0; i < chunks.size(); ++i) {
     const Chunk& chunk = chunks[i];
     by_page[{is_slow ? chunk.array->object_of(chunk.index) : 0,
-             is_slow ? chunk.index / chunks_of_a_page : 0}]
+             is_slow && !chunk.array->has_shards() ? chunk.index / chunks_of_a_page : 0}]
         .push_back(i);
   }
   in_parallel(by_page.size(), by_page.size(), [&](std::size_t page) {

@@ -7,6 +7,7 @@
 
 #include "base/arithmetic.hpp"
 #include "io/file_index.hpp"
+#include "io/reorder.hpp"
 
 namespace bw::io {
 namespace {
@@ -291,12 +292,22 @@ void ReadAhead::claim_neighbors(const Chunk& chunk, std::vector<Chunk>& run) {
   const std::int64_t in_part = divide_up(
       in_object,
       static_cast<std::int64_t>(std::bit_ceil<std::uint64_t>(divide_up(in_object, most))));
-  const std::int64_t first = chunk.index - chunk.index % in_object % in_part;
-  const std::int64_t end = std::min(first + in_part, array.chunk_counts().product());
-  const std::int64_t object = array.object_of(chunk.index);
-  for (Chunk other{chunk.array, first}; other.index < end; ++other.index) {
-    if (array.object_of(other.index) == object && cache_.claim_for_reading(other))
-      run.push_back(other);
+  // The chunks of a shard do not have consecutive numbers, so they are counted within the object.
+  Coords counts = array.object_shape();
+  Coords corner = cell_of(chunk.index, array.chunk_counts());
+  Coords within = corner;
+  for (int axis = 0; axis < counts.size(); ++axis) {
+    counts[axis] = divide_up(counts[axis], array.chunk_shape()[axis]);
+    within[axis] %= counts[axis];
+    corner[axis] -= within[axis];
+  }
+  const std::int64_t first = index_of(within, counts) / in_part * in_part;
+  for (std::int64_t i = first; i < std::min(first + in_part, in_object); ++i) {
+    Coords place = cell_of(i, counts);
+    for (int axis = 0; axis < counts.size(); ++axis) place[axis] += corner[axis];
+    if (!std::ranges::equal(place, array.chunk_counts(), std::less())) continue;
+    const Chunk other{chunk.array, index_of(place, array.chunk_counts())};
+    if (cache_.claim_for_reading(other)) run.push_back(other);
   }
 }
 
