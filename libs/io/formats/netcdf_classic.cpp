@@ -212,7 +212,7 @@ std::optional<std::int64_t> classic_header_bytes(const FileIndex& file) {
     const bool is_field = storage.shape.size() > 1;
     if (is_field) first_cell = std::min(first_cell, place->offset);
   }
-  return divide_up(first_cell, header_step_bytes) * header_step_bytes;
+  return divide_up(std::max(first_cell, header_step_bytes), header_step_bytes) * header_step_bytes;
 }
 
 }  // namespace bw::io
