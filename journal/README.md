@@ -73,6 +73,7 @@ The tables below list every page. [docs/performance.md](../docs/performance.md) 
 | [going-back](going-back.md) | Blocks with no live copy are computed again, in a new lineage. |
 | [counting-sides](counting-sides.md) | In a partition, a challenger counts its whole side. |
 | [one-decision-to-resume](one-decision-to-resume.md) | One pure function decides between starting, continuing, reusing and refusing. |
+| [rounds-through-faults](rounds-through-faults.md) | Blocks run ahead by seconds, are placed by the predicted finish, and stay where they are when most machines seem to fail at once. How to save inside a long step. |
 
 ## Checkpoints and storage
 | page | decision |
@@ -159,6 +160,8 @@ The tables below list every page. [docs/performance.md](../docs/performance.md) 
 | [a-contradicted-valid-range](a-contradicted-valid-range.md) | A value outside its valid range stops the job, and the check stays off the hot path. |
 | [translating-dask](translating-dask.md) | A step of Dask is known by the functions and arguments of its tasks, and not by its name. |
 | [stated-settings](stated-settings.md) | The readers replace no setting, mark or time by a default. One ocean is tested in about 200 ways of storing it. |
+| [references](references.md) | Kerchunk's, VirtualiZarr's and Icechunk's references are one more index of chunks, whose files are pinned at the opening. |
+| [fetching-once](fetching-once.md) | What a census of a store fetched twice, what each change gains, and how the dealer should keep the store's pace. |
 
 ## Writing output
 | page | decision |
@@ -246,6 +249,8 @@ The tables below list every page. [docs/performance.md](../docs/performance.md) 
 | [census-in-the-process](census-in-the-process.md) | `bw.census` is a job of its own process, and a Dataset reaches the rules for files with no copy. |
 | [input-that-is-no-sea](input-that-is-no-sea.md) | The bounds of 500 m/s and 500 m, what counts as no sea, and what the checks cost. |
 | [the-maps-that-a-field-names](the-maps-that-a-field-names.md) | When a field's maps replace its 1-D axes, and what happens if they are lost. |
+| [contours](contours.md) | An atlas of closed contours: tracing only around extrema, a filter without transforms, tracks as a scan, and how it compares with py-eddy-tracker. |
+| [grids-of-tiles](grids-of-tiles.md) | Why the tiles' rows follow one another, how corners are smoothed, and what a snapshot larger than a machine still needs. |
 
 ## Testing
 | page | decision |

@@ -7,7 +7,7 @@ The open ones are the [known issues](../../docs/known-issues.md#open-bugs).
 Where no fix is possible, the page has the proof, and the bug is
 one of the [limits](../../docs/known-issues.md). `tools/bug_index.py` writes this page.
 
-Of 1139 bugs, 1108 are fixed and 26 are open. For 5, no fix is possible.
+Of 1143 bugs, 1112 are fixed and 26 are open. For 5, no fix is possible.
 
 ## A replica counts only on evidence, and a job is done only when its own output is published
 
@@ -345,6 +345,10 @@ Of 1139 bugs, 1108 are fixed and 26 are open. For 5, no fix is possible.
 | [Unknown settings and extensions of Zarr were replaced by defaults](settings-of-zarr-3-get-defaults.md) | wrong answer | 4 | fixed |
 | [A roll that mends an axis's seam passes for a store that was rewritten so](a-roll-that-mends-a-seam-passes-for-a-rewritten-store.md) | wrong answer | 5 | fixed |
 | [Python read another object in place of one whose key has brackets](a-url-with-brackets-is-expanded-twice.md) | wrong answer | 5 | fixed |
+| [A Dataset that was opened from kerchunk's references failed](datasets-of-kerchunk-fail.md) | broken promise | 5 | fixed |
+| [A file in a newer format of HDF5 was called damaged](newer-hdf5-is-called-damaged.md) | broken promise | 5 | fixed |
+| [`blockwork tracks` refused a catalog that pandas had saved again](parquet-of-other-programs-is-refused.md) | broken promise | 5 | fixed |
+| [A Dataset on a store of VirtualiZarr failed](stores-of-virtualizarr-fail.md) | broken promise | 5 | fixed |
 
 ## A file is replaced only if a job wrote it, and all outputs are published or none
 
