@@ -29,6 +29,8 @@ The column without duplicates is a trial build whose dealer makes none.
 
 **The target of 1.03 for each draw is missed by eight of twelve.** We had expected the changes below to reach it. What remains is the windows that an idle machine duplicates in the last seconds, and whether it does varies from run to run.
 
+With their faults, seeds 3, 4 and 11 still took 2.0, 1.6 and 2.2 times their floors, and fetched 1.41, 1.35 and 1.14 times their bytes.
+
 ## What each change gains by itself
 Each case but the seeds is a test in `tests/cluster/test_fetching_once.py` that only this change bears on. Bytes are multiples of those needed.
 
@@ -69,6 +71,7 @@ A fixed small page would have cost a second round trip for every NetCDF-4 file. 
 ## Shards
 Writers put a shard's chunks in Morton order, so those of one snapshot and level lie apart. A window now spans the shard's snapshots, and a batch its levels, if its chunks have under a million cells.
 Both are halved until each machine has a window and the memory suffices. A longer window loses more at a death, which we have not measured. A selection that begins inside a shard leaves the windows across two.
+So a record with fewer shards in time than machines still makes many requests. Seed 16 is one, and went only from 25,885 to 17,149. Giving each shard's window to a team, with whole shards for each member, would mend that.
 The read-ahead also took an object's chunks to have consecutive numbers, which those of a shard do not.
 
 ## Deletes
