@@ -36,7 +36,7 @@ Each column adds its rule to those before it. A dash means that it was not run.
 The column of rule 1 already had rule 4's parts for the file system and for lost packets, so the last column adds only the part for the network. It was run at a load of over 100, and the others at 30 to 80.
 
 **A death every second is still a cliff.** In the one run that we traced, blocks were restored too slowly: requests for their states kept timing out, after a second each. Even after a rollback, no iteration and its commit fitted between two deaths.
-Each new coordinator also forgot how far the job had come, and so put that rollback off. That is fixed, and the timeouts were not traced further.
+Each new coordinator also forgot how far the job had come, and so put that rollback off. That is fixed, but a further run then rolled back six times, and had not ended after 120 s. The timeouts were not traced further.
 
 The drills HEAVY, FINE and MERGE ran three times each beside the old build, at a load of about 100. Their times varied by up to half from run to run, so they show no small difference: HEAVY took 17 to 25 s before and 18 to 28 s after, FINE 8.6 to 14 s and 6.6 to 14 s, and MERGE 3.2 to 3.4 s and 2.8 to 3.7 s.
 A drill whose replay log fills took 28 to 32 s before, and 27 to 31 s with the one commit that it now makes. With a late death it rolled back before, and was replayed after. Its log still overflows for a while, since it fills sooner than a commit can be afforded.
@@ -90,6 +90,10 @@ The seeds have 3 to 16 machines, loops and long steps, cheap and costly commits,
 | and rule 1, as first written | 400 | 3 | 18% |
 | with the wrong guesses mended | 3,000 | 2 | 13% |
 | and rule 4 for the network | 1,500 | 0 | 11% |
+| the same, on new seeds | 2,500 | 2 | 10% of those that are timed |
+
+**Seeds 800000101024 and 800000101524 still fail,** with 42 s and 37 s for an ideal of 12.5 s. All disks fill near the end of a long step, but a store learns that only when it writes. So they fail one by one, and each is evicted for those that have not tried yet.
+The cure is probably to have every store pass a probe before the first is evicted.
 
 Six cliffs are planted in `planted/bugs.toml`, under names that begin with `pace-`. The checker catches one, and stories catch the others. Every sixth seed is now a random job with late machines instead, so that the checkers of safety meet the new rollbacks too.
 
