@@ -50,8 +50,8 @@ BENCHMARKS = {
     "all-reduce": drill.all_reduce, "commit-cost": commit_cost.compare, "idle": idle.compare,
     "recovery": drill.recovery, "merges": script("merges.py"), "python": script("python_stencil.py"),
     "compressed": reading.compressed, "uncompressed": reading.uncompressed, "slow-storage": reading.slow,
-    "s3-census": objects.census, "s3-mean": objects.mean,
-    "records": long_records.layouts, "records-start": long_records.start, "records-sharing": long_records.sharing,
+    "s3-mean": objects.mean,
+    "records": long_records.layouts, "records-start": long_records.start, "fleets": script("fleets.py"),
     "many-files": datasets.many_files, "xarray": datasets.xarray,
     "late-death": reading.late_death, "output": output.tail, "slow-machine": slow_machine.compare,
     "census-files": census_speed.files, "census-death": census_speed.one_death,
@@ -64,6 +64,7 @@ BENCHMARKS = {
     "tables": script("tables.py", ROOT / "build/venv/bin/python"),
     "small_calls": script("small_calls.py", ROOT / "build/venv/bin/python"),
     "untested_versions": script("untested_versions.py", ROOT / "build/venv/bin/python"),
+    "references": script("references.py", ROOT / "build/venv/bin/python"),
     "tasks": script("tasks.py", ROOT / "build/venv/bin/python"),
     "wheel": wheel_speed.compare,
     "baseline": baseline.compare}

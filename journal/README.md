@@ -73,6 +73,7 @@ The tables below list every page. [docs/performance.md](../docs/performance.md) 
 | [going-back](going-back.md) | Blocks with no live copy are computed again, in a new lineage. |
 | [counting-sides](counting-sides.md) | In a partition, a challenger counts its whole side. |
 | [one-decision-to-resume](one-decision-to-resume.md) | One pure function decides between starting, continuing, reusing and refusing. |
+| [rounds-through-faults](rounds-through-faults.md) | Blocks run ahead by seconds, are placed by the predicted finish, and stay where they are when most machines seem to fail at once. How to save inside a long step. |
 
 ## Checkpoints and storage
 | page | decision |
@@ -159,6 +160,8 @@ The tables below list every page. [docs/performance.md](../docs/performance.md) 
 | [a-contradicted-valid-range](a-contradicted-valid-range.md) | A value outside its valid range stops the job, and the check stays off the hot path. |
 | [translating-dask](translating-dask.md) | A step of Dask is known by the functions and arguments of its tasks, and not by its name. |
 | [stated-settings](stated-settings.md) | The readers replace no setting, mark or time by a default. One ocean is tested in about 200 ways of storing it. |
+| [references](references.md) | Kerchunk's, VirtualiZarr's and Icechunk's references are one more index of chunks, whose files are pinned at the opening. |
+| [fetching-once](fetching-once.md) | What a census of a store fetched twice, what each change gains, and how the dealer should keep the store's pace. |
 
 ## Writing output
 | page | decision |
@@ -183,6 +186,7 @@ The tables below list every page. [docs/performance.md](../docs/performance.md) 
 | [one-way-out](one-way-out.md) | The result and gathered lists travel in the output log, and their own path of replication is gone. |
 | [editions](editions.md) | A job replaces only the edition that it found or has made, and a record goes on after a killed append. |
 | [encoding-outputs](encoding-outputs.md) | One function encodes every output, and an append never decodes its record. |
+| [stores-as-they-are](stores-as-they-are.md) | How an upload knows its own object, when a time can stand for an ETag, how writers exclude each other without conditions, and why a `chmod` still ends a job. |
 
 ## What the analyst sees
 | page | decision |
@@ -245,6 +249,8 @@ The tables below list every page. [docs/performance.md](../docs/performance.md) 
 | [census-in-the-process](census-in-the-process.md) | `bw.census` is a job of its own process, and a Dataset reaches the rules for files with no copy. |
 | [input-that-is-no-sea](input-that-is-no-sea.md) | The bounds of 500 m/s and 500 m, what counts as no sea, and what the checks cost. |
 | [the-maps-that-a-field-names](the-maps-that-a-field-names.md) | When a field's maps replace its 1-D axes, and what happens if they are lost. |
+| [contours](contours.md) | An atlas of closed contours: tracing only around extrema, a filter without transforms, tracks as a scan, and how it compares with py-eddy-tracker. |
+| [grids-of-tiles](grids-of-tiles.md) | Why the tiles' rows follow one another, how corners are smoothed, and what a snapshot larger than a machine still needs. |
 
 ## Testing
 | page | decision |
@@ -315,3 +321,5 @@ These pages record what reviewers found. They are not decisions.
 | [second-fixes-of-66255f74](reviews/second-fixes-of-66255f74.md) | Three checks of those fixes as a whole, three of the next ones, 400,000 seeds, and the tests that changed. |
 | [fourth-fixes-of-66255f74](reviews/fourth-fixes-of-66255f74.md) | Eight more checks, two fixes that were undone, and the seeds that still fail. |
 | [third-fixes-of-66255f74](reviews/third-fixes-of-66255f74.md) | Ten more checks, the seeds, the programs of earlier guides, and the tests that changed. |
+| [readers-and-maps-after-05d6177e](reviews/readers-and-maps-after-05d6177e.md) | A check of the readers, the maps and the rule on units: five wrong answers, and records that could not be extended. |
+| [rules-for-scripts](reviews/rules-for-scripts.md) | Names, appends, pools' modules, replaced stores, the lasting folder and carried merges under faults, and a second reading of their changed tests. |

@@ -17,9 +17,12 @@
 #include "io/coordinates.hpp"
 #include "io/forked.hpp"
 #include "io/formats/formats.hpp"
+#include "io/formats/mitgcm.hpp"
 #include "io/formats/zarr_chunks.hpp"
 #include "io/input_packings.hpp"
 #include "io/missing_values.hpp"
+#include "io/references/references.hpp"
+#include "io/remote/remote_file.hpp"
 #include "io/slow_start.hpp"
 #include "io/stored_array.hpp"
 #include "objects/client.hpp"
@@ -31,6 +34,7 @@ namespace {
 
 constexpr std::int64_t max_coordinate_bytes = 4 << 20;
 constexpr std::size_t max_threads_for_a_store = 16;
+constexpr std::int64_t unknown_header_bytes = 8 << 10;
 
 // Opening a NetCDF-4 file takes milliseconds, which for years of daily files is longer than a
 // census. On remote storage most of that is waiting, so even a few cores get several processes.
@@ -51,16 +55,23 @@ FileIndex inspect_netcdf(const InputFile& file) try {
   throw;
 }
 
+FileIndex inspect_file(const InputFile& file) {
+  std::optional<FileIndex> index = inspect_mitgcm(file);
+  if (!index) index = inspect_json_references(file);
+  return index ? std::move(*index) : inspect_netcdf(file);
+}
+
 // Nothing says whether a URL names a file or a store, so the likelier is tried first. A web server
 // may answer for a store's directory with a page, or with a refusal.
-FileIndex inspect_remote(const std::string& url) {
+FileIndex inspect_remote(const std::string& url, std::int64_t first_page_bytes) {
   const bool is_likely_zarr = url.ends_with('/') || (url + "/").find(".zarr/") != std::string::npos;
   if (std::optional<FileIndex> store = is_likely_zarr ? inspect_zarr(url) : std::nullopt)
     return std::move(*store);
   try {
-    const auto file = url.ends_with('/') ? nullptr : InputFile::open_if_present(url);
+    const auto file =
+        url.ends_with('/') ? nullptr : RemoteFile::open_if_present(url, first_page_bytes);
     if (!file) refuse(url, "cannot be read: there is no such object or Zarr store");
-    return inspect_netcdf(*file);
+    return inspect_file(*file);
   } catch (const BadInput&) {
     try {
       if (std::optional<FileIndex> store = is_likely_zarr ? std::nullopt : inspect_zarr(url))
@@ -71,12 +82,13 @@ FileIndex inspect_remote(const std::string& url) {
   }
 }
 
-FileIndex inspect_header(const std::string& path) {
-  if (objects::is_url(path)) return inspect_remote(path);
+FileIndex inspect_header(const std::string& path, std::int64_t first_page_bytes) {
+  if (std::optional<FileIndex> store = inspect_kept_references(path)) return std::move(*store);
+  if (objects::is_url(path)) return inspect_remote(path, first_page_bytes);
   const std::shared_ptr<const InputFile> file = InputFile::open_and_cache(path);
   if (!file) refuse_unknown_scheme(path);
   if (!file) refuse(path, "cannot be read: No such file or directory");
-  if (!file->is_directory()) return inspect_netcdf(*file);
+  if (!file->is_directory()) return inspect_file(*file);
   std::optional<FileIndex> store = inspect_zarr(path);
   if (!store) refuse(path, "is a directory, but not a Zarr store; name the files in it");
   return std::move(*store);
@@ -107,6 +119,10 @@ void read_coordinate(const std::shared_ptr<FileIndex>& index, std::size_t variab
       files.try_emplace(storage.directory + "/" + key);
     }
     storage.metadata.insert(storage.metadata.end(), files.begin(), files.end());
+  }
+  if (const auto* referenced = std::get_if<ReferencedChunks>(&storage.chunks)) {
+    for (const auto& [path, version] : referenced->files)
+      storage.metadata.emplace_back(path, version.stamp);
   }
   storage.chunks = InMemory{cells.slice(0, bytes)};
   storage.chunk_shape = storage.extent = storage.shape;
@@ -145,6 +161,7 @@ FileIndex completed(FileIndex header, std::size_t files) {
   in_parallel(index->variables.size(), threads, [&](std::size_t i) {
     const VariableInfo& variable = index->variables[i];
     Storage& storage = index->storage[i];
+    reserve_for_tiles(storage);
     const bool is_axis = variable.dimensions == std::vector{variable.name};
     if (is_axis || may_be_time(index->variables, variable)) read_coordinate(index, i);
     storage.is_auxiliary_coordinate = is_auxiliary_coordinate(*index, variable);
@@ -212,8 +229,15 @@ std::vector<FileIndex> inspect_here(std::span<const std::string> paths, std::siz
   for (std::size_t first = 0; first < processes; ++first) {
     children.emplace_back([&, first](const Forked::Send& send) {
       try {
+        // The cells that come with the header of an object are fetched again by the job. So each
+        // file gets the first page that would have suited the one before it.
+        std::int64_t page_bytes =
+            files > 1 ? unknown_header_bytes : RemoteFile::max_first_page_bytes;
         for (std::size_t i = first; i < paths.size(); i += processes) {
-          send(to_bytes(Outcome(completed(inspect_header(paths[i]), files))));
+          FileIndex index = completed(inspect_header(paths[i], page_bytes), files);
+          page_bytes = classic_header_bytes(index).value_or(
+              RemoteFile::usual_first_page_bytes(index.version.stamp.bytes));
+          send(to_bytes(Outcome(std::move(index))));
         }
       } catch (...) {
         send_failure(send);
@@ -305,7 +329,7 @@ std::vector<ListedFile> versions_of(std::span<const std::string> paths) {
     return files;
   }
   std::vector<std::optional<objects::Object>> found = objects::Client().find_listed(paths);
-  in_parallel(paths.size(), 2 * max_threads_for_a_store, [&](std::size_t i) {
+  in_parallel(paths.size(), 8 * max_threads_for_a_store, [&](std::size_t i) {
     const auto object = found[i] ? found[i] : objects::Client().head(paths[i]);
     if (object) files[i] = {"", FileStamp::of_object(object->bytes, object->etag), object->etag};
   });

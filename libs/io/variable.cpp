@@ -4,6 +4,7 @@
 #include <fmt/ranges.h>
 
 #include <algorithm>
+#include <blockwork/detail/shards.hpp>
 #include <set>
 
 #include "io/cache/chunk_reader.hpp"
@@ -64,6 +65,16 @@ VariableLayout select_axes(const VariableLayout& old, const std::vector<int>& ax
   return layout;
 }
 
+void add_input(const std::vector<Variable>& variables, io::InputList& input) {
+  for (const Variable& variable : variables) {
+    for (const Segment& segment : variable.layout().segments) {
+      const io::Supplier* const supplier = segment.array->supplier();
+      supplier != nullptr ? add_input(supplier->sources, input)
+                          : input.add(segment.array->file(), segment.array->variable());
+    }
+  }
+}
+
 }  // namespace
 
 Variable::Variable(std::shared_ptr<const VariableLayout> layout) : layout_(std::move(layout)) {}
@@ -81,6 +92,12 @@ Box Variable::box() const {
 Coords Variable::chunk_shape() const {
   const Segment& first = layout_->segments[0];
   return select(first.array->chunk_shape(), {first.axes.begin(), first.axes.end()}, 1);
+}
+
+Coords detail::shard_shape(const Variable& variable) {
+  const Segment& first = variable.layout().segments[0];
+  if (!first.array->has_shards()) return variable.chunk_shape();
+  return select(first.array->object_shape(), {first.axes.begin(), first.axes.end()}, 1);
 }
 
 std::vector<std::int64_t> Variable::chunk_boundaries(int axis) const {
@@ -258,12 +275,7 @@ Rereadable Variable::rereadable() const { return rereadable_of({*this}); }
 
 Rereadable Variable::rereadable_of(const std::vector<Variable>& variables) {
   io::InputList input;
-  for (const Variable& variable : variables) {
-    if (io::is_supplied(variable.layout())) continue;
-    for (const Segment& segment : variable.layout().segments) {
-      input.add(segment.array->file(), segment.array->variable());
-    }
-  }
+  add_input(variables, input);
   return input.rereadable();
 }
 

@@ -4,9 +4,10 @@
 # conda's, could no longer import `ssl`.
 import ssl as _ssl  # noqa: F401
 
-from ._plans._block import Answer, Block, Merged, PlanContext, Outbox, RoutedOutbox
+from ._plans._block import Answer, Block, Carried, Merged, PlanContext, Outbox, RoutedOutbox
 from ._eddies._census import census
 from ._eddies._labels import open_labels
+from ._eddies._contours import contours
 from ._eddies._tracks import tracks
 from ._reading._datasets import Dataset, Variable, open
 from ._reading._openings import open_dataset
@@ -19,6 +20,7 @@ from ._calls._compute import compute
 from ._calls._label import label
 from ._calls._link import link
 from ._reading._model_grids import CurvilinearGrid, ModelGrid, faces_to_cells
+from ._reading._tiles import Tiles
 from ._launching._may_differ import may_differ
 from ._launching._options import arguments
 from ._launching._pool import Pool, connect
@@ -32,11 +34,11 @@ from ._plans._result import Result
 from ._calls._statistics import histogram, quantile, reduce, top
 
 __all__ = [
-    "Answer", "BadInput", "Block", "Grid", "Job", "JobFailed", "Links", "Merged", "PlanContext", "Outbox",
-    "RoutedOutbox", "Result", "Table", "Windows", "arguments", "census", "open_labels", "tracks",
+    "Answer", "BadInput", "Block", "Carried", "Grid", "Job", "JobFailed", "Links", "Merged", "PlanContext",
+    "Outbox", "RoutedOutbox", "Result", "Table", "Tiles", "Windows", "arguments", "census", "open_labels", "tracks",
     "CurvilinearGrid", "ModelGrid", "faces_to_cells",
     "Pool", "connect", "write_by_rename",
     "Dataset", "Variable", "open", "open_dataset",
     "advect", "histogram", "label", "link", "map_overlap", "measure", "persistence", "quantile", "reduce", "top",
-    "apply", "compute", "may_differ",
+    "apply", "compute", "contours", "may_differ",
 ]

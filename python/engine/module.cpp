@@ -69,6 +69,7 @@ NB_MODULE(_engine, module) {
              [](const std::string& reason) { bw::detail::report_failed_start(reason); });
   engine::bind_datasets(module);
   engine::bind_description(module);
+  engine::bind_references(module);
   engine::bind_fields(module);
   engine::bind_grid(module);
   engine::bind_model_grids(module);
@@ -83,6 +84,7 @@ NB_MODULE(_engine, module) {
   engine::bind_label_links(module);
   engine::bind_supplied_files(module);
   engine::bind_census(module);
+  engine::bind_contours(module);
   engine::bind_tracks(module);
   engine::bind_particles(module);
   engine::bind_persistence(module);

@@ -8,9 +8,8 @@ import threading
 import zlib
 
 
-@contextlib.contextmanager
 def serving(folder, answers_head=True, compresses_from_bytes=None, otherwise=None, fault=lambda path: None,
-            gives_dates=False):
+            gives_dates=False, on_head=lambda: None):
     """Gives its URL. `otherwise` is the contents of any chunk of Zarr 2 that has no file.
 
     `fault(path)` may give a status to answer with, or a function that gives what to send of a reply that has no
@@ -41,7 +40,9 @@ def serving(folder, answers_head=True, compresses_from_bytes=None, otherwise=Non
                 headers["Content-Encoding"], body = "gzip", gzip.compress(body, 1)
             self.reply(206, headers, body)
 
-        do_HEAD = do_GET
+        def do_HEAD(self):
+            on_head()
+            self.do_GET()
 
         def reply(self, status, headers, body):
             if callable(self.fault):
@@ -57,13 +58,19 @@ def serving(folder, answers_head=True, compresses_from_bytes=None, otherwise=Non
         def log_message(self, *_):
             pass
 
+    return running(Handler)
+
+
+@contextlib.contextmanager
+def running(handler):
+    """Gives the URL of a server on loopback."""
     class Server(http.server.ThreadingHTTPServer):
         request_queue_size = 512
 
         def handle_error(self, *_):
             pass
 
-    with Server(("127.0.0.1", 0), Handler) as server:
+    with Server(("127.0.0.1", 0), handler) as server:
         threading.Thread(target=server.serve_forever, args=[0.01], daemon=True).start()
         try:
             yield f"http://127.0.0.1:{server.server_port}"

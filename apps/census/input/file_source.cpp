@@ -2,11 +2,13 @@
 
 #include <algorithm>
 #include <blockwork/detail/computed_input.hpp>
+#include <blockwork/detail/shards.hpp>
 #include <set>
 
 #include "census/input/lost_land.hpp"
 #include "census/input/model_readers.hpp"
 #include "census/input/model_rows.hpp"
+#include "census/input/tile_edges.hpp"
 #include "census/kernel.hpp"
 
 namespace census {
@@ -23,6 +25,13 @@ class FileSource : public Source {
   const Axes& axes() const override { return model_.axes; }
   bw::Coords chunk_shape() const override {
     return u().is_compressed() ? u().chunk_shape() : Source::chunk_shape();
+  }
+  bw::Coords request_shape() const override {
+    // Larger chunks are worth a request each.
+    constexpr std::int64_t max_gathered_cells = 1 << 20;
+    const bool gathers = is_remote_ && u().chunk_shape().product() < max_gathered_cells &&
+                         bw::detail::shard_shape(u()) != u().chunk_shape();
+    return gathers ? bw::detail::shard_shape(u()) : chunk_shape();
   }
   std::vector<std::int64_t> chunk_starts() const override {
     return u().chunk_boundaries(time_axis);
@@ -45,11 +54,10 @@ class FileSource : public Source {
   }
 
   void prefetch(const bw::Box& box) override {
-    if (is_remote_) prefetch_whole_levels(box);
+    if (is_remote_) prefetch_for_all(box);
     for (std::size_t c = 0; c < model_.fields.size(); ++c) {
       const bw::Variable& values = model_.fields[c].values;
-      const bw::Box cells = model_.cells_read(c, with_margin(box));
-      for (const bw::StoredPart& part : axes().stored_parts(values, cells))
+      for (const bw::StoredPart& part : axes().stored_parts(values, cells_read(c, box)))
         values.prefetch(part.box);
     }
   }
@@ -57,13 +65,14 @@ class FileSource : public Source {
   bool is_on_its_way(const bw::Box& box) const override {
     for (std::size_t c = 0; c < model_.fields.size(); ++c) {
       const bw::Variable& values = model_.fields[c].values;
-      const bw::Box cells = model_.cells_read(c, with_margin(box));
-      for (const bw::StoredPart& part : axes().stored_parts(values, cells)) {
+      for (const bw::StoredPart& part : axes().stored_parts(values, cells_read(c, box))) {
         if (values.is_on_its_way(part.box)) return true;
       }
     }
     return false;
   }
+
+  std::span<const bw::CellCheck> cell_checks() const override { return model_.cell_checks; }
 
   void check_no_packed_land(const Extremes& extremes) const override {
     census::check_no_packed_land(model_, extremes);
@@ -80,10 +89,10 @@ class FileSource : public Source {
     }
   }
 
- private:
   // Each block asks in its own time, which would cut a store's ranges short. So the first block to
   // ask for some levels does so for all.
-  void prefetch_whole_levels(const bw::Box& box) {
+  void prefetch_for_all(const bw::Box& box) override {
+    if (axes().tile_map() != nullptr) return;  // A machine needs only its own blocks of those.
     constexpr std::size_t max_remembered = 1024;
     if (asked_for_.size() > max_remembered) asked_for_.clear();
     if (!asked_for_.emplace(box.lower[time_axis], box.lower[depth_axis]).second) return;
@@ -98,15 +107,21 @@ class FileSource : public Source {
     }
   }
 
+ private:
   const bw::Variable& u() const { return model_.fields.front().values; }
   const bw::Variable& v() const { return model_.fields.back().values; }
 
-  bw::Box with_margin(bw::Box box) const {
+  bw::Box cells_read(std::size_t field, const bw::Box& box) const {
+    return in_tile_of(box, axes(), model_.cells_read(field, with_margin(box)));
+  }
+
+  bw::Box with_margin(const bw::Box& own) const {
+    bw::Box box = own;
     for (const Axis axis : {y_axis, x_axis}) {
       box.lower[axis] = std::max<std::int64_t>(box.lower[axis] - margin_, 0);
       box.upper[axis] = std::min(box.upper[axis] + margin_, axes().shape()[axis]);
     }
-    return box;
+    return in_tile_of(own, axes(), box);
   }
 
   ModelGrid model_;

@@ -3,12 +3,9 @@
 #include "census/output/map.hpp"
 
 #include <fmt/format.h>
-#include <sys/stat.h>
-#include <unistd.h>
 
 #include <blockwork/errors.hpp>
 #include <cmath>
-#include <cstring>
 #include <nlohmann/json.hpp>
 #include <utility>
 
@@ -38,32 +35,38 @@ struct Background {
     double y;
     double speed;  // undefined on land
   };
-  std::int64_t rows = 0;
-  std::vector<Cell> cells;
+  std::int64_t tiles = 1;
+  std::int64_t rows = 0;  // of all tiles
+  std::vector<Cell> cells{};
 };
 
 Background sample_background(Source& source, bool zero_is_land) {
   const Axes& axes = source.axes();
   const bw::Coords shape = axes.shape();
   const std::int64_t columns = shape[x_axis];
+  const std::int64_t rows = axes.tile_map() != nullptr ? axes.tile_map()->rows() : shape[y_axis];
+  Background background{.tiles = shape[y_axis] / rows};
   std::int64_t step = 1;
-  while (divide_up(shape[y_axis], step) * divide_up(columns, step) > max_cells) ++step;
+  while (background.tiles * divide_up(rows, step) * divide_up(columns, step) > max_cells &&
+         step < std::max(rows, columns))
+    ++step;
 
   const std::int64_t last = axes.snapshots - 1;
-  const bw::Box box{{last, 0, 0, 0}, {last + 1, 1, shape[y_axis], columns}};
-  const std::unique_ptr<Reader> reader = source.open(box, last);
   std::vector<float> u(columns);
   std::vector<float> v(columns);
-  Background background;
-  for (std::int64_t j = 0; j < shape[y_axis]; j += step, ++background.rows) {
-    const Rect row{j, 0, 1, columns};
-    unpack_rect(*reader, 0, row, zero_is_land, {u.data(), v.data()});
-    const auto positions =
-        axes.curvilinear ? axes.curvilinear->positions(row.box()) : bw::Array<bw::Position>();
-    for (std::int64_t i = 0; i < columns; i += step) {
-      const auto [x, y] = axes.curvilinear ? axes.curvilinear->coordinates_of(positions(j, i))
-                                           : std::array{axes.x.values[i], axes.y.values[j]};
-      background.cells.push_back({x, y, std::hypot(u[i], v[i])});
+  for (std::int64_t first = 0; first < shape[y_axis]; first += rows) {
+    const std::unique_ptr<Reader> reader =
+        source.open({{last, 0, first, 0}, {last + 1, 1, first + rows, columns}}, last);
+    for (std::int64_t j = first; j < first + rows; j += step, ++background.rows) {
+      const Rect row{j, 0, 1, columns};
+      unpack_rect(*reader, 0, row, zero_is_land, {u.data(), v.data()});
+      const auto positions =
+          axes.curvilinear ? axes.curvilinear->positions(row.box()) : bw::Array<bw::Position>();
+      for (std::int64_t i = 0; i < columns; i += step) {
+        const auto [x, y] = axes.curvilinear ? axes.curvilinear->coordinates_of(positions(j, i))
+                                             : std::array{axes.x.values[i], axes.y.values[j]};
+        background.cells.push_back({x, y, std::hypot(u[i], v[i])});
+      }
     }
   }
   return background;
@@ -73,7 +76,8 @@ std::string draw_map(const Python& python, std::string_view eddies, Source& sour
                      bool zero_is_land, const std::string& comment) {
   const Axes& axes = source.axes();
   const Background background = sample_background(source, zero_is_land);
-  const nlohmann::json about{{"rows", background.rows},
+  const nlohmann::json about{{"tiles", background.tiles},
+                             {"rows", background.rows},
                              {"columns", std::ssize(background.cells) / background.rows},
                              {"comment", comment},
                              {"spherical", axes.spherical},
@@ -82,27 +86,9 @@ std::string draw_map(const Python& python, std::string_view eddies, Source& sour
                              {"metres", {axes.x.metres, axes.y.metres}},
                              {"last_snapshot", axes.snapshots - 1},
                              {"date", axes.dates.empty() ? "" : axes.dates.back()}};
-  const std::string header =
-      about.dump(-1, ' ', true, nlohmann::json::error_handler_t::replace) + "\n";
-
-  const std::unique_ptr<std::FILE, int (*)(std::FILE*)> input(std::tmpfile(), std::fclose);
-  const auto write = [&](const auto& items) {
-    return items.empty() ||
-           std::fwrite(items.data(), sizeof items[0], items.size(), input.get()) == items.size();
-  };
-  if (!input || !write(header) || !write(background.cells) || !write(eddies) ||
-      std::fflush(input.get()) != 0) {
-    throw bw::JobFailed(fmt::format("cannot draw the map: {}", std::strerror(errno)));
-  }
-  // The picture takes the place of the input. That file has no name, so a death leaves nothing.
-  python.run(script, "/proc/self/fd/0", input.get());
-  struct stat drawn {};
-  std::string png(::fstat(fileno(input.get()), &drawn) == 0 ? drawn.st_size : 0, '\0');
-  if (::pread(fileno(input.get()), png.data(), png.size(), 0) != std::ssize(png) ||
-      !png.starts_with("\x89PNG")) {
-    throw bw::JobFailed("cannot draw the map: the picture could not be read back");
-  }
-  return png;
+  return python.draw(
+      script, about.dump(-1, ' ', true, nlohmann::json::error_handler_t::replace),
+      {std::as_bytes(std::span(background.cells)), std::as_bytes(std::span(eddies))});
 }
 
 }  // namespace

@@ -15,6 +15,7 @@
 #include <blockwork/grids/selection.hpp>
 #include <blockwork/grids/staggering.hpp>
 #include <blockwork/io/dataset.hpp>
+#include <functional>
 #include <numbers>
 #include <optional>
 #include <string>
@@ -67,6 +68,12 @@ struct ModelOptions {
   // if the range is, and the second if the values are (journal/a-contradicted-valid-range.md).
   bool ignore_valid_range = false;
   bool apply_valid_range = false;
+
+  // Leaves the checks that would fetch cells from a store in ModelGrid::cell_checks. Otherwise
+  // every machine fetches the first plane's chunks for itself, which can double a job's bytes. It
+  // is off because nothing is checked unless the job calls them. Turn it on in a job that does
+  // (journal/fetching-once.md).
+  bool leaves_checks_to_job = false;
 
   OutsideValidRange outside_valid_range() const {
     if (ignore_valid_range) return OutsideValidRange::kept;
@@ -129,6 +136,7 @@ struct ModelAxes {
   std::optional<double> least_longitude;
   // With 2-D coordinates, the values of `x` and `y` above only count the columns and rows.
   std::optional<CurvilinearGrid> curvilinear;
+  bool is_healpix = false;  // whose twelve tiles the files keep along one axis, in nested order
   std::vector<double> middle_row{};  // its x, y and any rotation, which tell such grids apart
   // As the files have them, before anything is left out. An axis that they lack has no name.
   std::vector<std::string> input_dimensions{};
@@ -139,6 +147,13 @@ struct ModelAxes {
   Coords shape() const;
   bool periodic() const { return curvilinear ? curvilinear->periodic() : x_is_closed; }  // in x
   std::optional<Fold> fold() const { return curvilinear ? curvilinear->fold() : std::nullopt; }
+  // For Grid::tiles. The axis y then has the rows of all tiles: see tiles.hpp.
+  std::optional<Tiles> tiles() const {
+    return tile_map() != nullptr ? std::optional(tile_map()->tiles()) : std::nullopt;
+  }
+  const detail::TileMap* tile_map() const {
+    return curvilinear ? curvilinear->tile_map() : nullptr;
+  }
   // Where a field or the mask has the values of a box, which may reach outside the grid. Columns
   // wrap if it is periodic, and what the variable lacks is left out.
   std::vector<StoredPart> stored_parts(const Variable& variable, const Box& cells) const;
@@ -155,6 +170,9 @@ struct ModelField {
   // xarray has written or computed it, so land that its model did not mark may now be a number.
   bool may_have_lost_land = false;
 };
+
+// Looks at cells of the first snapshot, and throws BadInput if they show that something was lost.
+using CellCheck = std::function<void()>;
 
 // What the files were taken to hold: all that is needed to make east and north velocities on cells.
 // It outlives its Dataset.
@@ -177,11 +195,15 @@ struct ModelGrid {
   Rereadable rereadable;              // for Job::load
   std::string summary;                // one line for the user, on what was chosen
   std::vector<std::string> warnings;  // more of them, as on a gap in the dates
+  // See ModelOptions::leaves_checks_to_job. If a block calls them before the blocks of its window
+  // have read their cells, a store sends the chunks only once.
+  std::vector<CellCheck> cell_checks{};
 
   // The eastward and northward velocities (on a plane, along x and y) of a box of the four axes,
   // with the bits that the census starts from. Both are NaN on land. The box may reach outside the
   // grid, as ghost bounds do: columns then wrap if the grid is periodic, a point that repeats a
-  // cell across the north fold has that cell's values, and all else outside is NaN. Throws
+  // cell across the north fold has that cell's values, and all else outside is NaN. On
+  // tiles, a box means what it does to a CurvilinearGrid. Throws
   // std::invalid_argument if the model has heights, and passes on what reading throws. Throws
   // BadInput for a fill value that xarray has written as a number.
   std::array<Array<float>, 2> velocities(const Box& cells) const;

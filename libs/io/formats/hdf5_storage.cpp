@@ -152,7 +152,11 @@ class Hdf5Dataset {
       if (sizes[axis] > static_cast<hsize_t>(variable.shape[axis])) {
         storage.unreadable = "is longer than its dimensions";
       }
-      if (std::ranges::count(surplus, axis) == 0) {
+      if (storage.merged && (axis == 1 || axis == 2)) {
+        if (std::cmp_less(sizes[axis], variable.shape[axis]))
+          storage.unreadable = "is shorter than its dimensions";
+        kept = 2;
+      } else if (std::ranges::count(surplus, axis) == 0) {
         storage.extent[kept++] = static_cast<std::int64_t>(sizes[axis]);
       } else if (sizes[axis] == 0) {
         storage.unreadable = "is shorter than its dimensions";
@@ -199,7 +203,7 @@ class Hdf5Dataset {
   }
 
   void read_chunking(Storage& storage, const std::vector<int>& surplus) const {
-    std::vector<hsize_t> sizes(storage.shape.size() + surplus.size());
+    std::vector<hsize_t> sizes(storage.shape.size() + surplus.size() + (storage.merged ? 1 : 0));
     const auto rank = static_cast<int>(sizes.size());
     if (H5Pget_chunk(properties_, rank, sizes.data()) != rank) check(-1);
     const std::vector<hsize_t> all_sizes = sizes;
@@ -213,8 +217,11 @@ class Hdf5Dataset {
            {static_cast<std::uint32_t>(slabs), static_cast<std::uint32_t>(sizes[axis])}});
     }
     sizes = without_axes(sizes, surplus);
-    for (int axis = 0; axis < storage.shape.size(); ++axis) {
-      storage.chunk_shape[axis] = static_cast<std::int64_t>(sizes[axis]);
+    const std::vector<std::int64_t> lengths(sizes.begin(), sizes.end());
+    if (storage.merged) {
+      set_merged_chunks(storage, lengths);
+    } else {
+      storage.chunk_shape = Coords(lengths);
     }
     read_filters(storage);
     check_chunk_shape(storage);
@@ -229,12 +236,21 @@ class Hdf5Dataset {
     if (auto* tree = std::get_if<Hdf5BTree>(&index)) {
       tree->max_children = 2 * std::int64_t{file_.min_btree_children};
       tree->surplus_axes = surplus;
+      tree->merged = storage.merged;
       if (tree->root != hdf5_no_address) storage.chunks = *tree;
     } else if (auto* newer = std::get_if<Hdf5NewIndex>(&index)) {
-      newer->strides = Coords(without_axes(strides_of_numbers(all_sizes), surplus));
+      std::vector<std::int64_t> strides = without_axes(strides_of_numbers(all_sizes), surplus);
+      if (storage.merged) {  // An array of chunks must number those of both axes without a gap.
+        if (newer->kind != Hdf5NewIndex::Kind::btree &&
+            strides[1] != strides[2] * storage.merged->objects_along(1))
+          return refuse_index(storage);
+        strides.erase(strides.begin() + 1);
+      }
+      newer->strides = Coords(strides);
+      newer->merged = storage.merged;
       newer->surplus_axes = surplus;
       storage.chunks = *newer;
-    } else if (!surplus.empty()) {
+    } else if (!surplus.empty() || storage.merged) {
       refuse_index(storage);
     } else {
       list_chunks(storage);
@@ -322,6 +338,26 @@ class Hdf5Dataset {
   Handle properties_;
 };
 
+// The library tells only by the text of its last error that a message in a header, such as that of
+// a layout or a type, has a version which it does not know. This then sets the release of HDF5.
+void note_newer_release(std::string& release) {
+  const H5E_walk2_t look = [](unsigned, const H5E_error2_t* error, void* found) {
+    const std::string_view text = error->desc != nullptr ? error->desc : "";
+    std::string& newest = *static_cast<std::string*>(found);
+    if (text.find("version number") != std::string_view::npos && text.ends_with(" message"))
+      newest = std::max<std::string>(newest, text.ends_with("layout message") ? "2.0" : "1.12");
+    return 0;
+  };
+  H5Ewalk2(H5E_DEFAULT, H5E_WALK_UPWARD, look, &release);
+}
+
+void try_object(hid_t group, const char* name, std::string& release) {
+  const H5A_operator2_t pass = [](hid_t, const char*, const H5A_info_t*, void*) { return 0; };
+  const Handle object(H5Oopen(group, name, H5P_DEFAULT));
+  if (object < 0 || H5Aiterate2(object, H5_INDEX_NAME, H5_ITER_NATIVE, nullptr, pass, nullptr) < 0)
+    note_newer_release(release);
+}
+
 }  // namespace
 
 std::optional<Hdf5BTree> find_hdf5_btree(const InputFile& file, const std::string& variable) {
@@ -331,22 +367,21 @@ std::optional<Hdf5BTree> find_hdf5_btree(const InputFile& file, const std::strin
 void refuse_newer_hdf5(const InputFile& file, void* image) {
   H5Eset_auto2(H5E_DEFAULT, nullptr, nullptr);
   const Handle id(open_hdf5(file, image));
-  H5G_info_t root{};
-  if (id < 0 || H5Gget_info(id, &root) < 0) return;
-  const auto look = [](unsigned, const H5E_error2_t* error, void* is_newer) -> herr_t {
-    const std::string_view text = error->desc != nullptr ? error->desc : "";
-    *static_cast<bool*>(is_newer) |= text.starts_with("bad version number for layout");
+  if (id < 0) return;
+  const H5L_iterate_t visit = [](hid_t group, const char* name, const auto* link, void* found) {
+    if (link->type == H5L_TYPE_HARD) try_object(group, name, *static_cast<std::string*>(found));
     return 0;
   };
-  bool is_newer = false;
-  for (hsize_t i = 0; i < root.nlinks && !is_newer; ++i) {
-    const Handle object(H5Oopen_by_idx(id, ".", H5_INDEX_NAME, H5_ITER_NATIVE, i, H5P_DEFAULT));
-    if (object < 0) H5Ewalk2(H5E_DEFAULT, H5E_WALK_UPWARD, look, &is_newer);
-  }
-  if (!is_newer) return;
-  refuse(file.path(),
-         "is in the format of HDF5 2.0 or later, which the HDF5 in this build cannot open; write "
-         "it in an earlier one (in h5py, libver=\"v110\")");
+  std::string release;
+  try_object(id, ".", release);
+  H5Lvisit(id, H5_INDEX_NAME, H5_ITER_NATIVE, visit, &release);
+  if (release.empty()) return;
+  refuse(
+      file.path(),
+      fmt::format("is in the format of HDF5 {} or later, which the HDF5 in this build cannot open; "
+                  "give bw.census a Dataset of it, or write it in an earlier format (in h5py, "
+                  "libver=\"v110\")",
+                  release));
 }
 
 std::optional<std::uint64_t> digest_of_fixed_width_labels(const InputFile& file, void* image,

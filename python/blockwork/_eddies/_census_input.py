@@ -70,13 +70,14 @@ def input_for(dataset: Any, options: dict[str, Any], rereadable: Iterable[Any],
     elif in_files != model.summary:
         raise BadInput(f"the Dataset reads as {model.summary}. But its files read as {in_files}. "
                        "Pass the paths instead, or say which is meant with stagger=, or with x= and y=")
-    may_share_coordinates = description.are_together(u.name, v.name) or not files_suffice
+    may_share_coordinates = not model.is_healpix() and (description.are_together(u.name, v.name) or not files_suffice)
     if not options.get("stagger") and u.name != v.name and may_share_coordinates:
         _refuse_lost_stagger(dataset, u, v, model)
-    if not options.get("x"):
+    has_chosen_maps = not (options.get("x") or model.is_healpix())
+    if has_chosen_maps:
         _refuse_lost_coordinates(dataset, u, model)
     if paths is None:
-        if not options.get("x"):
+        if has_chosen_maps:
             _refuse_lost_maps(dataset, u, model)
             if model.stagger.name != "none" and model.coordinate_names()[0] not in _KNOWN_LONGITUDES:
                 _refuse_renamed_cells(dataset, model.coordinate_names()[0])
@@ -92,6 +93,8 @@ def input_for(dataset: Any, options: dict[str, Any], rereadable: Iterable[Any],
         read_u, read_v = _as_read(u, model.dimensions(0)), _as_read(v, model.dimensions(len(model.field_names()) - 1))
         _refuse_interleaved(read_u, read_v)
         _refuse_doubled_axes(read_u)
+        for field in read_u, read_v, *(dataset[name] for name in options.get("measure") or ()):
+            description.stated_fills[field.name] = _stated_fills(dataset, field)
         for field in read_u, read_v:
             _stored_units.refuse_mixed_velocity(field)
             if not options.get("land_is_marked"):
@@ -106,11 +109,12 @@ def input_for(dataset: Any, options: dict[str, Any], rereadable: Iterable[Any],
 
 
 def _summary_of(paths: list[str], options: Mapping[str, Any]) -> str | None:
-    """None if the files have a codec, a type or repeated maps that only xarray can read."""
+    """None if the files have a format, a codec, a type or repeated maps that only xarray can read."""
     try:
         return _model_grids.recognise(paths, options).summary
     except BadInput as error:
-        if re.search("uses the unknown codec|does not hold integers, float32|has a map for each", str(error)):
+        if re.search("uses the unknown codec|does not hold integers, float32|has a map for each|format of HDF5",
+                     str(error)):
             return None
         raise
 
@@ -229,8 +233,8 @@ def _refuse_other_directions(dataset: Any, u: Any, model: Any) -> None:
         x, y = (source.variables[name] for name in names)
         if x.dims[-2:] == cells[::-1] and (source is dataset or is_transposed):
             x, y = (one.transpose(..., *cells) for one in (x, y))
-        first = (0,) * (x.ndim - 2)
-        return repeated(lambda: x[first].values.astype(float) + 1j * y[first].values)
+        first = (0,) * (x.ndim - 2) if source is dataset or not model.tiles() else ...  # ours may be any of the tiles
+        return repeated(lambda: x[first].values.astype(float) + 1j * y[first].values).reshape(-1, x.shape[-1])
 
     names = model.coordinate_names()
     cells = model.dimensions(0)[-2], model.dimensions(1)[-1]
@@ -256,12 +260,40 @@ def _unmasked_land(dataset: Any, field: Any) -> Iterator[tuple[str, Any, float]]
             name for name in file.data_vars if _census_description.VELOCITIES.fullmatch(str(name))
             and str(name)[0].lower() == str(field.name)[0].lower()]
         for name in (name for name in names if file.variables[name].ndim >= 2):
-            plane = file[name][first := (0,) * (file[name].ndim - 2)]
+            plane = file[name][(0,) * (file[name].ndim - 2)]
             with contextlib.suppress(BadInput):  # the engine cannot read it
                 stored = _datasets.open(_datasets.Names([path]), name, apply_valid_range=True)
-                is_land = np.isnan(stored[first].values) & np.isfinite(plane.values)
+                is_land = np.isnan(stored[(0,) * (len(stored.shape) - 2)].values) & np.isfinite(plane.values)
                 if is_land.any():
                     yield path, plane.copy(data=is_land), plane.values[is_land][0]
+
+
+def _stated_fills(dataset: Any, field: Any) -> list[Any]:
+    """Of a field's file, since xarray drops the `_FillValue` of a Zarr array for its `fill_value`, and a NaN that
+    integers cannot hold. Raises BadInput if the script cannot have the right values for that reason."""
+    def has_nan(variable: Any) -> Any:
+        return np.isnan(repeated(lambda: variable[(0,) * (variable.ndim - 2)].values))
+
+    fills = []
+    for path, file in _sources(dataset, field.name):
+        if field.name not in file.variables or (theirs := file.variables[field.name]).ndim < 2 or not theirs.size:
+            continue
+        try:
+            stored = _datasets.open(_datasets.Names([path]), field.name, ignore_valid_range=True)
+        except BadInput as error:
+            if "cannot hold its _FillValue" in str(error) and not has_nan(field).any():
+                raise
+            continue
+        kind, stated = stored._raw.attributes().get("_FillValue", ("other", None))
+        kept = theirs.encoding.get("_FillValue")
+        if kind in ("text", "other") or kept is None or np.array_equal(stated, [kept], equal_nan=True):
+            continue
+        if kept == 0 and (has_nan(theirs) & ~has_nan(stored)).any() and has_nan(field).any():
+            raise BadInput(f"xarray takes Zarr's default fill of 0 for the _FillValue of {field.name} in {path}, and "
+                           "so masks its zeros. Pass the paths instead")
+        if "dtype" in field.encoding:
+            fills.extend(np.array(stated).astype(kind))
+    return fills
 
 
 def _cells_on(land: Any, plane: Any) -> np.ndarray:
