@@ -233,7 +233,7 @@ DERIVED = {
     "later days": (lambda sst: sst[1:], True), "days in reverse": (lambda sst: sst[[2, 1]], True),
     "a formula of a slice": (lambda sst: sst[1:] * 1., True), "a slice of a formula": (lambda sst: (sst - 9)[1:], True),
     "its first days": (lambda sst: (sst - 9)[:2], True), "every other day": (lambda sst: sst[[0, 2]] * 2, True),
-    "roll": (lambda sst: sst.roll(time=1), True), "shift": (lambda sst: sst.shift(time=1), True),
+    "roll": (lambda sst: sst.roll(time=1), False), "shift": (lambda sst: sst.shift(time=1), True),
     "an anomaly": (lambda sst: sst - sst.mean("time"), True),
     "a rise": (lambda sst: sst[1:] - sst[0].drop_vars("time"), True),
     "a mean along x": (lambda sst: sst.coarsen(x=2).mean(), True),

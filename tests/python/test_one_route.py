@@ -110,7 +110,7 @@ MERGED = {
 
 def in_pieces(model):
     """Cut along every axis, and joined again."""
-    data = model.open(chunks={})
+    data = bw.open_dataset(model.paths[0]) if len(model.paths) == 1 else model.open(chunks={})
     for axis in data[model.u].dims:
         if data.sizes[axis] > 1:
             data = xr.concat([data.isel({axis: part}) for part in (slice(1), slice(1, None))], axis,
