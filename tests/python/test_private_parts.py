@@ -57,7 +57,8 @@ def test_an_untested_version_takes_the_public_route(monkeypatch, package, versio
     monkeypatch.setattr(package, "__version__", version)
     stored = xr.open_zarr("flow.zarr").u
     assert_right(xr.open_dataset("flow.nc").u[1:, ::-1], machines=3, kill="m1@1", blocks={"time": 3, "x": 2})
-    assert_right(stored - stored.roll(time=1))
+    opened = bw.open_dataset("flow.zarr").u
+    assert_right(opened - opened.roll(time=1))
     assert_right(stored * 2)
     with pytest.warns(UserWarning, match=f"not tested with {package.__name__} {version}"):
         pd.testing.assert_frame_equal(bw.census(xr.open_dataset("flow.nc"), processes=1), catalog, check_exact=True)
