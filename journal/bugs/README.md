@@ -7,7 +7,7 @@ The open ones are the [known issues](../../docs/known-issues.md#open-bugs).
 Where no fix is possible, the page has the proof, and the bug is
 one of the [limits](../../docs/known-issues.md). `tools/bug_index.py` writes this page.
 
-Of 1143 bugs, 1112 are fixed and 26 are open. For 5, no fix is possible.
+Of 1144 bugs, 1113 are fixed and 26 are open. For 5, no fix is possible.
 
 ## A replica counts only on evidence, and a job is done only when its own output is published
 
@@ -312,6 +312,7 @@ Of 1143 bugs, 1112 are fixed and 26 are open. For 5, no fix is possible.
 | [Land that xarray had written as a number was water, if the first plane had none](lost-land-of-later-planes-is-not-looked-for.md) | wrong answer | 3 | fixed |
 | [Packed land that xarray has written as a number is water, if it has the shape or the value of water](lost-land-outside-the-first-plane-is-water.md) | wrong answer | 3 | fixed |
 | [The remedy for land that had become a value, `--mask`, gave a wrong catalog on a C-grid](mask-does-not-mend-the-faces-of-a-c-grid.md) | wrong answer | 3 | fixed |
+| [`measure` refuses new labels that xarray has opened](measure-refuses-new-labels-that-xarray-has-opened.md) | broken promise | 3 | fixed |
 | [A rolling forecast is read under its old dates if Dask picks some of them](moved-dates-escape-a-graph-that-dask-computes.md) | wrong answer | 3 | fixed |
 | [netCDF4 reads another version of a remote file unnoticed, if that is put back in time](netcdf4-reads-a-file-that-is-put-back.md) | wrong answer | 3 | fixed |
 | [New, linked and open files beneath a declared path could change unseen](new-linked-and-open-files-of-a-declared-path-are-not-watched.md) | wrong answer | 3 | fixed |

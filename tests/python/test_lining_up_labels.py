@@ -34,6 +34,14 @@ def test_times_that_are_not_decoded_count_from_their_own_epoch(calendar):
             bw.open_labels("labels.zarr", like)
 
 
+@pytest.mark.parametrize("step", [1, -1])
+def test_new_labels_are_measured_as_xarray_has_opened_them(step):
+    vortex().to_netcdf("sea.nc")
+    catalog = census("sea.nc", labels="labels.zarr")
+    table = bw.measure(xr.open_zarr("labels.zarr").eddy, {"zos": vortex().zos[::step]}, processes=1)
+    assert table.cells.tolist() == catalog.cells.tolist() and table.zos_max.max() == 1
+
+
 @pytest.mark.parametrize("path, is_dataset", [("labels.nc", False), ("labels.zarr", True)])
 def test_the_nominal_axes_of_a_bent_grid_may_get_other_values_but_no_other_order(path, is_dataset):
     zos = vortex("xh", "yh").zos

@@ -9,6 +9,7 @@ from .._errors import BadInput
 from .._fingerprint._arguments import library_call
 from .._launching import _options
 from .._plans._block import Answer
+from .._reading import _remembered
 from .._reading._dimensions import is_same_coordinate, labels_of
 from .._reading._input import grid_like
 from ._library import LibraryCall
@@ -28,6 +29,9 @@ def _with_dims_of(fields: Iterable[Any], labels: Any) -> Any:
     if not {"j", "i", "y", "x"} <= set(getattr(labels, "coords", ())):
         return labels
     fields = [field for field in fields if hasattr(field, "dims") and not hasattr(field, "data_vars")]
+    # Their coordinates show that their store is unchanged, and are about to be dropped.
+    _remembered.vouch_for([labels.assign_coords({name: one.variable.compute() for name, one in labels.coords.items()
+                                                 if name not in labels.indexes})])
     names = {}
     for dim, coordinate in {"time": "time", "depth": "depth", "j": "y", "i": "x"}.items():
         if coordinate not in labels.coords or labels[coordinate].dims != (dim,) or any(dim in f.dims for f in fields):
