@@ -314,3 +314,17 @@ def test_a_real_global_day_meets_the_standard(tmp_path):
     done = subprocess.run([sys.executable, SHARED / "reference/compare_atlas.py", *pairs], capture_output=True,
                           text=True, timeout=TIMEOUT_SECONDS)
     assert done.returncode == 0, done.stdout
+
+
+@pytest.mark.known_issue("a-height-whose-land-is-zero-gives-false-eddies")
+def test_land_that_is_zero_is_masked_or_refused(atlas, command):
+    height = vortex(REGION, 20, 35) + 0.3 + 0.01 * np.sin(REGION[0])
+    height[10:25, 10:25] = np.nan
+    sea = sea_of([height], REGION)
+    expected = atlas(sea)
+    done, folder = command(sea.fillna(0))
+    if done.returncode:
+        assert "--zero-is-land" in done.stderr
+    else:
+        for polarity in POLARITIES:
+            xr.testing.assert_equal(xr.load_dataset(folder / f"eddies_{polarity}.nc"), expected[polarity])
