@@ -323,3 +323,4 @@ These pages record what reviewers found. They are not decisions.
 | [third-fixes-of-66255f74](reviews/third-fixes-of-66255f74.md) | Ten more checks, the seeds, the programs of earlier guides, and the tests that changed. |
 | [readers-and-maps-after-05d6177e](reviews/readers-and-maps-after-05d6177e.md) | A check of the readers, the maps and the rule on units: five wrong answers, and records that could not be extended. |
 | [rules-for-scripts](reviews/rules-for-scripts.md) | Names, appends, pools' modules, replaced stores, the lasting folder and carried merges under faults, and a second reading of their changed tests. |
+| [rounds-tiles-and-contours](reviews/rounds-tiles-and-contours.md) | The merged rules for rounds, tiles and contours under faults. No fault changed an answer, but land that is 0 gave false eddies. |

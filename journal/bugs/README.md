@@ -7,7 +7,7 @@ The open ones are the [known issues](../../docs/known-issues.md#open-bugs).
 Where no fix is possible, the page has the proof, and the bug is
 one of the [limits](../../docs/known-issues.md). `tools/bug_index.py` writes this page.
 
-Of 1144 bugs, 1113 are fixed and 26 are open. For 5, no fix is possible.
+Of 1145 bugs, 1114 are fixed and 26 are open. For 5, no fix is possible.
 
 ## A replica counts only on evidence, and a job is done only when its own output is published
 
@@ -255,6 +255,7 @@ Of 1144 bugs, 1113 are fixed and 26 are open. For 5, no fix is possible.
 | [A memory map that the job fills is taken for changed input after a recovery](a-filled-array-is-changed-input-after-a-recovery.md) | broken promise | 3 | fixed |
 | [A Zarr array that the job filled was taken for changed input after a recovery](a-filled-zarr-array-is-changed-input-after-a-recovery.md) | broken promise | 3 | fixed |
 | [A folder or a link that the job's own program put beneath a declared path was refused](a-folder-that-a-program-moves-into-a-declared-path-is-refused.md) | broken promise | 3 | fixed |
+| [A height whose land is 0 gives false eddies, without a word](a-height-whose-land-is-zero-gives-false-eddies.md) | wrong answer | 3 | fixed |
 | [A killed reader of headers had its file called damaged](a-killed-reader-of-headers-blames-its-file.md) | broken promise | 3 | fixed |
 | [A Dataset of NEMO was refused once `nav_lon` was dropped](a-known-grid-is-refused-once-nav-lon-is-dropped.md) | broken promise | 3 | fixed |
 | [A lag of a recent file's field is refused if the script no longer holds the field](a-lag-of-a-forgotten-field-is-refused-as-replaced.md) | broken promise | 3 | fixed |

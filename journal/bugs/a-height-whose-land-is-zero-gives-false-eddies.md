@@ -1,6 +1,6 @@
 # A height whose land is 0 gives false eddies, without a word
 
-Group: input. Kind: wrong answer. Rank: 3. State: open.
+Group: input. Kind: wrong answer. Rank: 3. State: fixed.
 
 **Found by.** An independent check of [the merged changes under faults](../reviews/rounds-tiles-and-contours.md).
 
@@ -11,7 +11,8 @@ Group: input. Kind: wrong answer. Rank: 3. State: open.
 **Cause.** The checks for lost land pass over the value 0, and the manual leaves it to `--zero-is-land`.
 That suits velocities, which may be at rest. But in a height the coast becomes a cliff, and the filter makes eddies of its corners.
 
-**Attempts.** None. Left to try: for a height, judge a flat patch of 0 with a sharp edge like one of any other value, and name `--zero-is-land` in the message.
-The patch need not hold the least or the greatest value, which are all that `apps/census/input/lost_land.cpp` looks at.
+**Fix.** In the first plane of a height, a patch of 0 with a sharp edge is refused as one of any other value is, whatever marks the file has. The message names `--zero-is-land`, with which the atlas had the 3 right eddies.
 
-**To avoid it.** Give `--zero-is-land` or `--mask`. With the first, the atlas had the 3 right eddies.
+**Limit.** Land that is only a few cells, or that the first plane lacks, is still taken for water at a height of 0, as the file says.
+
+**Test.** `test_land_that_is_zero_is_masked_or_refused`.

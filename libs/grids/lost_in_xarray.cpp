@@ -118,9 +118,9 @@ bool is_merged_nemo(const FileVariable& u, const FileVariable& v, const Coordina
          (is_computed(u) && (cells.x.name().starts_with("nav_lon") || cells.x.name() == "glamt"));
 }
 
-// A value other than 0 that fills a patch, and from which the field jumps at the patch's edge.
-// Water that flows evenly joins the rest smoothly.
-std::optional<double> value_of_land(const Plane& field) {
+// A value that fills a patch, and from which the field jumps at the patch's edge. It is 0 or
+// another, as `is_zero` says. Water that flows evenly joins the rest smoothly.
+std::optional<double> value_of_land(const Plane& field, bool is_zero = false) {
   std::map<double, std::int64_t> flat;
   const auto for_each_cell = [&](auto visit) {
     for (std::int64_t j = 0; j + 1 < field.rows; ++j) {
@@ -129,7 +129,7 @@ std::optional<double> value_of_land(const Plane& field) {
   };
   auto latest = flat.end();
   for_each_cell([&](std::int64_t j, std::int64_t i, double here) {
-    if (here != field.at(j + 1, i + 1) || here == 0) return;
+    if (here != field.at(j + 1, i + 1) || (here == 0) != is_zero) return;
     const int equal = (here == field.at(j, i + 1) ? 1 : 0) + (here == field.at(j + 1, i) ? 1 : 0);
     if (equal == 0) return;
     if (latest == flat.end() || latest->first != here) latest = flat.try_emplace(here).first;
@@ -217,6 +217,18 @@ struct LandCheck {
   }
 };
 
+// Velocities of 0 are only still water, but a coast of 0 in a height is a cliff that makes eddies.
+CellCheck check_of_zero_heights(const FileVariable& height, const ModelGrid& model) {
+  return [values = model.fields[0].values, x = model.axes.x, path = height.file->path(),
+          name = height.name()] {
+    if (!value_of_land(Plane(values, x), /*is_zero=*/true)) return;
+    throw BadInput(
+        fmt::format("{}: '{}' is 0 all over a patch with a sharp edge; if that is land, give "
+                    "--zero-is-land or --mask, and if it is water, --land-is-marked",
+                    path, name));
+  };
+}
+
 // Cells that a script supplies have no chunks which the job would fetch too.
 bool is_left_to_job(const ModelOptions& options, const ModelGrid& model) {
   const Variable& values = model.fields[0].values;
@@ -273,6 +285,8 @@ void check_land_not_lost(const FileVariable& u, const FileVariable& v, const Coo
                                   .is_roms = cells.x.name().ends_with("_rho"),
                                   .is_changed = is_changed(field)});
   }
+  if (model.has_heights() && !options.zero_is_land)
+    checks.push_back(check_of_zero_heights(u, model));
   if (checks.empty() || is_left_to_job(options, model)) {
     model.cell_checks.insert(model.cell_checks.end(), checks.begin(), checks.end());
     return;

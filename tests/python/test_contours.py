@@ -316,7 +316,6 @@ def test_a_real_global_day_meets_the_standard(tmp_path):
     assert done.returncode == 0, done.stdout
 
 
-@pytest.mark.known_issue("a-height-whose-land-is-zero-gives-false-eddies")
 def test_land_that_is_zero_is_masked_or_refused(atlas, command):
     height = vortex(REGION, 20, 35) + 0.3 + 0.01 * np.sin(REGION[0])
     height[10:25, 10:25] = np.nan
