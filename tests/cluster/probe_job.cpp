@@ -94,7 +94,7 @@ void suffer_defect(const std::string& where) {
   while (is("hang")) std::this_thread::sleep_for(1h);
 }
 
-void run(const bw::RunOptions& options) {
+void run(const bw::RunOptions& options, const std::string& name) {
   const std::string input = options.arguments.at(1);
   const std::string mischief = options.arguments.at(2);
   const bool dice = mischief == "dice";
@@ -130,7 +130,7 @@ void run(const bw::RunOptions& options) {
         });
   });
   const auto all = job.merge([](Word& word) { return std::to_string(word) + ";"; }, std::plus());
-  job.name("probe job");
+  job.name(name);
   job.self_contained();
   job.run([&](bw::Result& result) {
     if (std::filesystem::remove(input + ".stall")) std::raise(SIGSTOP);
@@ -147,7 +147,7 @@ void own_handler(int /*signal*/) {}
 int main(int argc, char** argv) {
   const auto options = bw::RunOptions::parse(argc, argv);
   std::signal(SIGTERM, own_handler);
-  run(options);
-  if (options.arguments.at(2) == "twice") run(options);
+  run(options, "probe job");
+  if (options.arguments.at(2) == "twice") run(options, "second probe job");
   return std::signal(SIGTERM, SIG_DFL) == own_handler ? 0 : 3;
 }
