@@ -89,3 +89,5 @@ None of this is built. A prototype of it brought the median with faults to 1.23 
 5. **Prompt commits, and a new fleet that does not wait.** They gain only once windows end in order, and the second changes promises 57 and 253.
 
 Apart from the dealer, headers could be read while the first windows run, and the machines could share the last check of the input.
+
+Merged with the rest, the short first page cost two more requests for each tiny file whose coordinates follow its cells, as SciPy writes them: 846 for 300 files. An inspected file that fits a usual first page is now taken whole again.

@@ -235,8 +235,10 @@ std::vector<FileIndex> inspect_here(std::span<const std::string> paths, std::siz
             files > 1 ? unknown_header_bytes : RemoteFile::max_first_page_bytes;
         for (std::size_t i = first; i < paths.size(); i += processes) {
           FileIndex index = completed(inspect_header(paths[i], page_bytes), files);
-          page_bytes = classic_header_bytes(index).value_or(
-              RemoteFile::usual_first_page_bytes(index.version.stamp.bytes));
+          const std::int64_t size = index.version.stamp.bytes;
+          page_bytes = RemoteFile::usual_first_page_bytes(size);
+          // A file that fits that page is taken whole, since its coordinates may follow its cells.
+          if (page_bytes < size) page_bytes = classic_header_bytes(index).value_or(page_bytes);
           send(to_bytes(Outcome(std::move(index))));
         }
       } catch (...) {

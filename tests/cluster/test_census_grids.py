@@ -119,8 +119,8 @@ def add_extras(path, shape, x="x", y="y"):
 
 @pytest.mark.sanitized
 @pytest.mark.parametrize("options", [
-    "--mask wet", "--mask tmask --zero-is-land", "--components east", "--stagger before", "--ssh zos",
-    "--ssh zos --zero-is-land --mask wet", "--x geolon --y geolat --stagger none"])
+    "--mask wet", "--mask tmask --zero-is-land", "--components east", "--stagger before",
+    "--ssh zos --land-is-marked", "--ssh zos --zero-is-land --mask wet", "--x geolon --y geolat --stagger none"])
 @pytest.mark.parametrize("grid", ["arctic", "ring2"])
 def test_options_on_a_curvilinear_grid(jobs, grid, options):
     files = write(jobs, grid, "mom6", noise)
