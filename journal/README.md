@@ -52,6 +52,7 @@ The tables below list every page. [docs/performance.md](../docs/performance.md) 
 | [full-size-on-256](full-size-on-256.md) | The 3 TB through a death on 256 small machines, beside the commit before the new roles and probes, and what it waits for now. |
 | [scale](scale.md) | What 65,536 blocks on 256 machines took, what was in the way, and the full 3 TB. |
 | [cost-of-correctness](cost-of-correctness.md) | What the fixes since 66255f74 cost, in time and in availability. |
+| [yardstick-after-the-guesses](yardstick-after-the-guesses.md) | The seven loads beside 05d6177e. None is clearly slower, but tiny blocks may be. |
 
 ## Surviving failures
 | page | decision |
